@@ -45,7 +45,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R9 nonce", "TestLaterCallDoesNotShareEarlierConfirmation", staleAnswer, force("resolver", "q.calls[count].nonce <= nonce")),
 		detectByTrace("R9 watch", "TestLaterCallDoesNotShareEarlierConfirmation", staleAnswer, force("watches", "watch.nonce <= reply.Counter")),
 		detectByTrace("R11 new watch", "TestReportOlderThanWatchDoesNotAnswerIt", staleAnswer, replace("watches", "v.unsubscribe() // A round", "// A round")),
-		detectByTrace("R11 invalidation at release", "TestNewTermOfSameHolderIsNotConfirmedWithOldToken", staleAnswer, replace("registry", "r.generation++", "")),
+		detectByTrace("R11 invalidation at release", "TestNewTermOfSameHolderIsNotConfirmedWithOldToken", staleAnswer, replace("registry", "r.invalidationSequence++", "")),
 		detectByTrace("R11 invalidation when invalid", "TestTermThatApplicationInvalidatesIsNotConfirmed", "expected unknown",
 			replace("registry", "short = append(short, registered)", "")),
 		detectByTrace("R11 time left", "TestExpiringTermIsInvalidatedInTime", "past the deadline", replace("registry", "< request.Duration", "< 0")),

@@ -48,7 +48,7 @@ func TestBulkAcquisitionLeavesHeldVolumesToTheirHolder(t *testing.T) {
 }
 
 // The last attempt is accepted everywhere, and cancelled before its server hears of that. Its first releases are lost.
-func TestCohortDoesNotKeepHalfWonVolumeAlive(t *testing.T) {
+func TestInitialGroupDoesNotKeepHalfWonVolumeAlive(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		claims := acquireRange(c.a, 1, bulkCount)
 		c.RunFor(10 * time.Millisecond)

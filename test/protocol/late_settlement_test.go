@@ -12,14 +12,14 @@ import (
 )
 
 // Bug 401: a late reply to the previous round settles a group whose current round gets no answer. Its term
-// then merges into the collector of a resumed term with more time left.
+// then merges into the merged group of a resumed term with more time left.
 func TestTermSettledByLateReplyDoesNotInheritLaterExpiry(t *testing.T) {
 	for resumeDelay := time.Second; resumeDelay <= renewInterval-5*workerInterval; resumeDelay += workerInterval {
 		t.Run(resumeDelay.String(), func(t *testing.T) {
 			c := newCell(t)
 			shortTerm := c.holdSteadily()
 			standby := c.b.Acquire(volume)
-			temporaryTerm := c.a.Hold(testbed.MakeVolume(8)) // It makes shortTerm merge into a collector.
+			temporaryTerm := c.a.Hold(testbed.MakeVolume(8)) // It makes shortTerm merge into a merged group.
 			c.RunFor(2 * leaseDuration)
 			temporaryTerm.Release()
 			c.waitForRenewal(shortTerm)
@@ -31,7 +31,7 @@ func TestTermSettledByLateReplyDoesNotInheritLaterExpiry(t *testing.T) {
 			c.runWithWorkerKeepAlives(3*workerInterval, longTerm)
 			lateReplies.Remove()
 			_, entries := lateReplies.Packets[0].Decode()
-			// A collector has a higher ID than a cohort.
+			// A merged group has a higher ID than an initial group.
 			shortGroup := slices.MaxFunc(entries, func(a, b wire.Entry) int { return cmp.Compare(a.Group, b.Group) }).Group
 			lateReplies.Deliver(matchTransmission(lateReplies.Packets[0]))
 			c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {

@@ -77,7 +77,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R8 incarnation", "TestStampOfOtherIncarnationIsRefused", anyFailure,
 			force("engine/paxoslease/gate", "stamp.Incarnation == g.Incarnation")),
 		detectByTrace("R8 retry at once", "TestRequestForEarlierIncarnationIsRetriedAtOnce", "not refilled",
-			replace("engine/session/renewer", "r.sendRound(now, g, r.stepLane, members)", "")),
+			replace("engine/session/renewer", "r.sendRound(now, g, r.earlyQueue, members)", "")),
 	})
 }
 
@@ -128,7 +128,7 @@ func TestRemovingGroupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R10 groups in order", "TestReorderedJoinDoesNotMoveRecordBack", overlap,
 			force("engine/paxoslease/group", "target >= g")),
 		detectByTrace("R10 dropped term ends its group", "TestGroupDoesNotKeepDroppedTermAlive", anyFailure,
-			replace("engine/session/renewer", "b.group.hasOrphan = true", "")),
+			replace("engine/session/renewer", "b.group.hasUnreleasedRecord = true", "")),
 		detectByTrace("R10 keep-alive", "TestGroupDoesNotKeepHungVolumeAlive", timeout,
 			disable("engine/session/group", "g.monitoredCount > 0")),
 		detectByTrace("R10 server keep-alive", "TestGroupStopsWithHungServer", timeout,

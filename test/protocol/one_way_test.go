@@ -32,7 +32,7 @@ func TestPushDoesNotMakeUnreachableMemberResponsive(t *testing.T) {
 	})
 }
 
-// R7. Terms of different ages share a collector, and have different deadlines there.
+// R7. Terms of different ages share a merged group, and have different deadlines there.
 func TestExpiredTermIsNotRenewedWithItsGroup(t *testing.T) {
 	for count := 30; count < 100; count++ {
 		c := newCell(t)

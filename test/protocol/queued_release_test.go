@@ -33,7 +33,7 @@ func (c *cell) checkOverhangDuringMassChange(holder *testbed.Claim) error {
 	return nil
 }
 
-// Bug 573. The members attach one term to a collector, but neither their acceptances nor its release arrive.
+// Bug 573. The members attach one term to a merged group, but neither their acceptances nor its release arrive.
 func TestGroupRenewalDoesNotOvertakeReleaseOfExpiredTerm(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		claims := acquireVolumes(c.a, 0, 10)

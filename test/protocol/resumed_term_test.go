@@ -41,7 +41,7 @@ func TestResumedTermDoesNotInheritLaterExpiry(t *testing.T) {
 	})
 }
 
-// Bug 401: two suspended terms resume in one collector, in either order, and the one with less time left is abandoned.
+// Bug 401: two suspended terms resume in one merged group, in either order, and the one with less time left is abandoned.
 func TestAbandonedTermDoesNotInheritLaterExpiry(t *testing.T) {
 	for shortIndex := range 2 {
 		runOnCells(t, func(c *cell) {

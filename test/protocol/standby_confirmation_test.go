@@ -83,9 +83,9 @@ func TestQueuedStandbyCheckAsksAllMembersAfterOneReviewInterval(t *testing.T) {
 	c := newCellOfFive(t)
 	holder := c.holdSteadily()
 	c.addStandby(c.b, 0)
-	captureSecondCheck := func(isWide bool) *testbed.Rule {
+	captureSecondCheck := func(isBroadcast bool) *testbed.Rule {
 		return c.Capture(testbed.MatchEntry(func(entry wire.Entry) bool {
-			return entry.Kind == wire.KindCheckStandby && entry.Counter == secondNonce && entry.Flags.Has(wire.FlagAll) == isWide
+			return entry.Kind == wire.KindCheckStandby && entry.Counter == secondNonce && entry.Flags.Has(wire.FlagAll) == isBroadcast
 		}))
 	}
 	first, wide := captureSecondCheck(false), captureSecondCheck(true)

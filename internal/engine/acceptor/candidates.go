@@ -45,12 +45,12 @@ func (e *Engine) describeWaiter(stored *slot, id waiterID) Candidate {
 
 func (e *Engine) findBestStandby(now clock.Instant, stored *slot) (best Candidate) {
 	holder := e.findHolderGroup(now, stored)
-	if holder == nil || !e.sessions.isHeard(now, holder.session) {
+	if holder == nil || !e.sessions.isAlive(now, holder.session) {
 		return best
 	}
 	for _, id := range e.waiters.list(stored) {
 		standby := e.waiters.getSession(id)
-		isEligible := standby.owner != holder.session.owner && e.sessions.isHeard(now, standby)
+		isEligible := standby.owner != holder.session.owner && e.sessions.isAlive(now, standby)
 		if isEligible && (best.Server == "" || e.waiters.get(id).rank < best.Rank) {
 			best = e.describeWaiter(stored, id)
 		}

@@ -69,12 +69,12 @@ func selectPage[T any](values []T, pageIndex int) []T {
 }
 
 func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
-	isHeard := e.sessions.isHeard(now, s)
+	isAlive := e.sessions.isAlive(now, s)
 	return CensusRow{
-		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), NeedsLegacyMap: !s.readsMapFormat4,
-		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
+		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.aliveAt), NeedsLegacyMap: !s.readsMapFormat4,
+		IsHeard: isAlive, LacksRenewalReply: isAlive && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
 		ConfirmedVersion: s.confirmedVersion, Failover: s.describeFailover(now),
-		IsWaiting: isHeard && s.waiterCount > 0 && s.heardAt.Sub(s.openedAt) >= e.sessions.heartbeatTimeout,
+		IsWaiting: isAlive && s.waiterCount > 0 && s.aliveAt.Sub(s.openedAt) >= e.sessions.heartbeatTimeout,
 	}
 }
 
@@ -92,9 +92,9 @@ func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 	return row
 }
 
-// isHeard reports whether s has missed no heartbeat.
-func (t *sessionTable) isHeard(now clock.Instant, s *session) bool {
-	return now.Sub(s.heardAt) < t.heartbeatTimeout
+// isAlive reports whether s has missed no heartbeat.
+func (t *sessionTable) isAlive(now clock.Instant, s *session) bool {
+	return now.Sub(s.aliveAt) < t.heartbeatTimeout
 }
 
 // groupOrigin is what only the census needs to know about a group.

@@ -94,14 +94,14 @@ func New(config Config, now clock.Instant) *Engine {
 	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
 	e.waiters = waiterTable{sessions: e.sessions}
 	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
-	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
+	e.promiser.handoverQueue = e.channel.AddSendQueue(channel.PriorityHigh, pushClass, e.promiser.encodePush)
 	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
-	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodePing)
-	e.checker.answerLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
-	e.checker.pingLane.IsExpiring, e.checker.answerLane.IsExpiring = e.checker.isWide, e.checker.isWide
-	e.promiser.lane = e.channel.AddLane(channel.PriorityNormal, pushClass, e.promiser.encodePush)
+	e.checker.pingQueue = e.channel.AddSendQueue(channel.PriorityHigh, pushClass, e.checker.encodePing)
+	e.checker.answerQueue = e.channel.AddSendQueue(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
+	e.checker.pingQueue.IsExpiring, e.checker.answerQueue.IsExpiring = e.checker.isBroadcast, e.checker.isBroadcast
+	e.promiser.sendQueue = e.channel.AddSendQueue(channel.PriorityNormal, pushClass, e.promiser.encodePush)
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
-	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
+	e.standbys.sendQueue = e.channel.AddSendQueue(channel.PriorityLow, pushClass, e.standbys.encodePush)
 	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
 	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, generations: &e.generations, readPeer: config.ReadPeer}
 	e.lookups = lookup.NewServer(lookup.ServerConfig{
@@ -288,7 +288,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.endDueGroups(now)
 	e.endedRecordCount = 0
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
-	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
+	e.promiser.timers.RunDue(now, e.promiser.reevaluateByID)
 	next = min(next, e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)), e.advanceDeletions(now))
 	return min(next, e.store.groups.findNextEnd(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())

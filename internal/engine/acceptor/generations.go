@@ -187,7 +187,7 @@ func (e *Engine) refuseStaleWaiters(now clock.Instant, key placement.VolumeKey, 
 			e.staleCandidates.add(key, StaleCandidate{Server: t.getSession(id).name, Generation: candidate.Generation, RefusedAt: now})
 			w.kind = waiterStale
 			w.offer = offerNone
-			e.promiser.lane.Mark(t.getSession(id).peer, uint32(id))
+			e.promiser.sendQueue.Mark(t.getSession(id).peer, uint32(id))
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (e *Engine) endRecords(now clock.Instant, g *group) {
 			e.handleRelease(now, &wire.Entry{Key: stored.key, Flags: g.releaseFlags}, e.store.getBallot(stored))
 		} else {
 			e.store.saveExpiry(stored)
-			e.promiser.reviewByID(now, id)
+			e.promiser.reevaluateByID(now, id)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	// The next term's token then exceeds the counter of every waiter, and so does its holder's next prepare (S3).
 	e.store.observeCounter(request.Counter)
 	e.standbys.observeChange(now, c, hadStandby)
-	e.promiser.review(now, c, id)
+	e.promiser.reevaluate(now, c, id)
 	return true
 }
 
@@ -104,7 +104,7 @@ func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 	e.store.load(&request.Key, c)
 	if len(e.waiters.list(c.slot)) > 0 && !c.IsLive(now) {
 		e.observeEndedTerm(now, request)
-		e.promiser.review(now, c, 0) // After the restart wait, the sweeper may not have reached c yet.
+		e.promiser.reevaluate(now, c, 0) // After the restart wait, the sweeper may not have reached c yet.
 	}
 	if refusal := e.voter.findRefusal(now, request); refusal != 0 {
 		e.refuse(request, refusal)

@@ -26,9 +26,9 @@ type promiser struct {
 	waiters  *waiterTable
 	voter    *voter
 	// The promises after a release go first, because P5 allows them a fifth of the time of P4.
-	handoverLane, lane *channel.Lane
-	vacancies          sparseArray[vacancy]
-	timers             timer.Heap[recordID]
+	handoverQueue, sendQueue *channel.SendQueue
+	vacancies                sparseArray[vacancy]
+	timers                   timer.Heap[recordID]
 
 	promises burstDetector
 	ordered  []orderedWaiter
@@ -125,16 +125,16 @@ func (p *promiser) endReportedTerm(c *cursor, ballot paxoslease.Ballot) {
 	}
 }
 
-func (p *promiser) reviewByID(now clock.Instant, id recordID) {
+func (p *promiser) reevaluateByID(now clock.Instant, id recordID) {
 	var c cursor
 	if p.store.loadByID(id, &c) {
-		p.review(now, &c, 0)
+		p.reevaluate(now, &c, 0)
 	}
 }
 
-// review must follow every change of c or its waiters. The promise for the waiter requester is not
+// reevaluate must follow every change of c or its waiters. The promise for the waiter requester is not
 // pushed, because the caller puts it into a reply.
-func (p *promiser) review(now clock.Instant, c *cursor, requester waiterID) {
+func (p *promiser) reevaluate(now clock.Instant, c *cursor, requester waiterID) {
 	if v := p.findVacancy(c); v != nil && c.IsLive(now) {
 		v.reservedAt = 0
 	}
@@ -173,7 +173,7 @@ func (p *promiser) revokePromises(c *cursor) {
 	for _, id := range p.waiters.list(c.slot) {
 		w := p.waiters.get(id)
 		if w.offer != offerNone && w.getsPushes() {
-			p.lane.Mark(p.waiters.getSession(id).peer, uint32(id))
+			p.sendQueue.Mark(p.waiters.getSession(id).peer, uint32(id))
 		}
 		w.offer = offerNone
 	}
@@ -280,7 +280,7 @@ func (p *promiser) findOfferTime(now clock.Instant, v *vacancy, first orderedWai
 	case offer == offerNone || s.peer.IsWaitingForWindow():
 		queuedUntil = now
 	default:
-		queuedUntil = s.heardAt
+		queuedUntil = s.aliveAt
 	}
 	return max(v.freeAt, v.offeredAt, min(queuedUntil, v.freeAt.Add(timing.MaxBacklogWait)))
 }
@@ -290,7 +290,7 @@ func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter
 	w.offer = offerQueued
 	isBurst := p.promises.observeEvent(now, p.sessions.heartbeatTimeout)
 	// R12: after an early expiry, the standbys have yet to notice the active members that failed with the holder.
-	w.flags = w.flags&^wire.FlagQuiet | wire.FlagQuiet.If(!isBurst || p.store.hasExpiredEarly(c))
+	w.flags = w.flags&^wire.FlagNoBurst | wire.FlagNoBurst.If(!isBurst || p.store.hasExpiredEarly(c))
 	// S4: without a burst, only the waiter's own silence keeps a push in the send queue.
 	if !isBurst || !w.getsPushes() {
 		v.recordDeparture(now, candidate.id, w)
@@ -303,9 +303,9 @@ func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter
 		p.sessions.channel.Suspect(peer)
 	}
 	if shouldPush && v.yieldUntil != 0 {
-		p.handoverLane.Mark(peer, uint32(candidate.id))
+		p.handoverQueue.Mark(peer, uint32(candidate.id))
 	} else if shouldPush {
-		p.lane.Mark(peer, uint32(candidate.id))
+		p.sendQueue.Mark(peer, uint32(candidate.id))
 	}
 }
 

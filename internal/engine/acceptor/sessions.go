@@ -34,7 +34,7 @@ type session struct {
 	// latestSentAt is the latest send time of a request. An earlier one may be a replay.
 	latestSentAt      clock.Instant
 	latestPacket      uint64
-	openedAt, heardAt clock.Instant
+	openedAt, aliveAt clock.Instant
 	coverage          coverage
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
@@ -129,7 +129,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	}
 	// A server that cannot receive delays no other waiter (S3).
 	if !header.IsProbe {
-		s.heardAt = now
+		s.aliveAt = now
 		t.channel.ObserveAlive(s.peer)
 	}
 	if !header.IsProbe && header.HasBacklog {
@@ -189,5 +189,5 @@ func (t *sessionTable) dropReference(s *session) {
 
 // isLive reports whether s sends its heartbeats and acknowledges pushes (S3).
 func (t *sessionTable) isLive(now clock.Instant, s *session) bool {
-	return s.isOpen() && now.Sub(s.heardAt) < t.heartbeatTimeout && s.peer.IsResponsive()
+	return s.isOpen() && now.Sub(s.aliveAt) < t.heartbeatTimeout && s.peer.IsResponsive()
 }

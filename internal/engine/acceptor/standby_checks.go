@@ -22,8 +22,8 @@ type standbyQuestion struct {
 	handle  uint32
 	nonce   uint64
 	askedAt clock.Instant
-	// isWide tells that the request had wire.FlagAll, so its first member was late.
-	isWide bool
+	// isBroadcast tells that the request had wire.FlagAll, so its first member was late.
+	isBroadcast bool
 	// isFallback tells that the request has also caused a question to a preceding standby.
 	isFallback bool
 }
@@ -31,9 +31,9 @@ type standbyQuestion struct {
 // standbyChecker asks standbys on behalf of holders (S8). One datagram serves all holders that wait for the
 // same server, where asking directly would cost a drain or a fail-back one for each pair of servers.
 type standbyChecker struct {
-	table                *table
-	waiters              *waiterTable
-	pingLane, answerLane *channel.Lane
+	table                  *table
+	waiters                *waiterTable
+	pingQueue, answerQueue *channel.SendQueue
 	// questions is in order of arrival. firstID is the ID of the first, and the others follow.
 	questions []standbyQuestion
 	firstID   uint32
@@ -46,10 +46,10 @@ func (c *standbyChecker) find(id uint32) *standbyQuestion {
 	return nil
 }
 
-// isWide implements channel.Lane.IsExpiring for a question's ID.
-func (c *standbyChecker) isWide(id uint32) bool {
+// isBroadcast implements channel.SendQueue.IsExpiring for a question's ID.
+func (c *standbyChecker) isBroadcast(id uint32) bool {
 	question := c.find(id)
-	return question != nil && question.isWide
+	return question != nil && question.isBroadcast
 }
 
 func (c *standbyChecker) ask(question standbyQuestion) {
@@ -58,7 +58,7 @@ func (c *standbyChecker) ask(question standbyQuestion) {
 		c.firstID++
 	}
 	if len(c.questions) < maxStandbyQuestions {
-		c.pingLane.Mark(question.standby.peer, c.firstID+uint32(len(c.questions)))
+		c.pingQueue.Mark(question.standby.peer, c.firstID+uint32(len(c.questions)))
 		c.questions = append(c.questions, question)
 	}
 }
@@ -89,7 +89,7 @@ func (c *standbyChecker) encodePing(_ clock.Instant, _ *channel.Peer, id uint32,
 
 func (c *standbyChecker) handleConfirmation(standby *session, id uint32) {
 	if question := c.find(id); question != nil && question.standby == standby && question.holder.isOpen() {
-		c.answerLane.Mark(question.holder.peer, id)
+		c.answerQueue.Mark(question.holder.peer, id)
 	}
 }
 
@@ -109,8 +109,8 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 
 // handleCheckStandby asks the first live standby of a holder's volume, or the first few.
 func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
-	maxCount, isWide := 1, request.Flags.Has(wire.FlagAll)
-	if isWide {
+	maxCount, isBroadcast := 1, request.Flags.Has(wire.FlagAll)
+	if isBroadcast {
 		maxCount = maxCheckedStandbys
 	}
 	e.store.load(&request.Key, &e.record)
@@ -122,7 +122,7 @@ func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
 			askedCount++
 			e.checker.ask(standbyQuestion{
 				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now,
-				isWide: isWide, isFallback: askedCount > 1,
+				isBroadcast: isBroadcast, isFallback: askedCount > 1,
 			})
 		}
 	}

@@ -8,10 +8,10 @@ import (
 
 // standbyReporter tells holders whether their volumes have a standby (S8).
 type standbyReporter struct {
-	store   *store
-	waiters *waiterTable
-	lane    *channel.Lane
-	changes burstDetector
+	store     *store
+	waiters   *waiterTable
+	sendQueue *channel.SendQueue
+	changes   burstDetector
 	// dueRecords holds the records whose holders are to get a report.
 	dueRecords []recordID
 }
@@ -22,7 +22,7 @@ func (r *standbyReporter) checkStandbys(now clock.Instant, c *cursor) bool {
 	for _, id := range r.waiters.list(c.slot) {
 		switch w, standby := r.waiters.get(id), r.waiters.getSession(id); {
 		case !r.waiters.isStandby(c, id):
-		case r.store.sessions.isHeard(now, standby):
+		case r.store.sessions.isAlive(now, standby):
 			return true
 		case !w.flags.Has(flagUnreported):
 			w.flags |= flagUnreported
@@ -47,7 +47,7 @@ func (r *standbyReporter) observeChange(now clock.Instant, c *cursor, hadStandby
 
 // observeHeartbeat ignores the probes of a server that cannot receive, which would only repeat the same reports.
 func (r *standbyReporter) observeHeartbeat(now clock.Instant, s *session) {
-	if r.store.sessions.isHeard(now, s) {
+	if r.store.sessions.isAlive(now, s) {
 		r.scheduleReports(s)
 	}
 }
@@ -77,7 +77,7 @@ func (r *standbyReporter) queueReport(stored *slot, id recordID) {
 		r.waiters.get(standby).flags &^= flagUnreported
 	}
 	if holder := r.store.getSession(stored); holder.isOpen() {
-		r.lane.Mark(holder.peer, uint32(id))
+		r.sendQueue.Mark(holder.peer, uint32(id))
 	}
 }
 

@@ -105,7 +105,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.HolderAddress = holder.address
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
-		view.IsOverdue = !e.sessions.isHeard(now, holder)
+		view.IsOverdue = !e.sessions.isAlive(now, holder)
 		view.HolderCoverage = holder.coverage.kind
 	} else if e.store.hasExpiredEarly(&record) {
 		view.LapsedHolder = e.store.getSession(record.slot).name

@@ -23,8 +23,8 @@ type sweeper struct {
 	// From urgentAt, urgentShardCount shards are swept without pauses.
 	urgentAt         clock.Instant
 	urgentShardCount int
-	// hastenedShardCount shards are swept in steps that are timing.ReviewInterval apart.
-	hastenedShardCount int
+	// expeditedShardCount shards are swept in steps that are timing.ReviewInterval apart.
+	expeditedShardCount int
 	// These count the records of the current step.
 	plainCount, otherCount int
 }
@@ -35,10 +35,10 @@ func (s *sweeper) sweepAllAt(at clock.Instant) {
 	s.urgentShardCount = shardCount
 }
 
-// withdrawWaiters voids the waiters of owner, and hastens the pass that reports that to the holders.
+// withdrawWaiters voids the waiters of owner, and expedites the pass that reports that to the holders.
 func (s *sweeper) withdrawWaiters(now clock.Instant, owner *session) {
 	if owner.canWait() && owner.waiterCount > 0 {
-		s.hastenedShardCount = shardCount
+		s.expeditedShardCount = shardCount
 		s.nextAt = min(s.nextAt, now.Add(timing.ReviewInterval))
 	}
 	owner.isClosing = true
@@ -76,7 +76,7 @@ func (s *sweeper) runStep(now clock.Instant) {
 	for maxCount := s.plainCount + s.otherCount + maxRecordsPerIteration; ; {
 		p.store.table.sweep(s.nextShard, func(stored *slot, id recordID) bool { return s.sweepRecord(now, stored, id) })
 		s.nextShard = (s.nextShard + 1) % shardCount
-		s.hastenedShardCount = max(0, s.hastenedShardCount-1)
+		s.expeditedShardCount = max(0, s.expeditedShardCount-1)
 		if now >= s.urgentAt {
 			s.urgentShardCount = max(0, s.urgentShardCount-1)
 		}
@@ -93,7 +93,7 @@ func (s *sweeper) runStep(now clock.Instant) {
 		p.waiters.compact()
 	}
 	s.nextAt = now.Add(timing.SweepInterval)
-	if s.hastenedShardCount > 0 {
+	if s.expeditedShardCount > 0 {
 		s.nextAt = now.Add(timing.ReviewInterval)
 	} else if s.plainCount > quietSweepRatio*(s.otherCount+1) {
 		s.nextAt = now.Add(quietSweepFactor * timing.SweepInterval)
@@ -114,7 +114,7 @@ func (s *sweeper) sweepRecord(now clock.Instant, stored *slot, id recordID) bool
 	if hasLostWaiter {
 		s.standbys.observeChange(now, &c, true)
 	}
-	p.review(now, &c, 0)
+	p.reevaluate(now, &c, 0)
 	p.dropFinishedVacancy(now, &c)
 	return !p.store.freeIfIdle(now, &c)
 }

@@ -57,7 +57,7 @@ func (e *Engine) classifyRecord(now clock.Instant, stored *slot) (VolumeState, p
 		return VolumeIdle, 0
 	}
 	if g := e.findHolderGroup(now, stored); g != nil {
-		if !e.sessions.isHeard(now, g.session) {
+		if !e.sessions.isAlive(now, g.session) {
 			return VolumeOverdue, g.cell
 		}
 		if stored.hasRenewal() && !g.session.lacksRenewalReply {
@@ -66,7 +66,7 @@ func (e *Engine) classifyRecord(now clock.Instant, stored *slot) (VolumeState, p
 		return VolumeLive, g.cell
 	}
 	for _, id := range e.waiters.list(stored) {
-		if owner := e.waiters.getSession(id); owner.canWait() && e.sessions.isHeard(now, owner) {
+		if owner := e.waiters.getSession(id); owner.canWait() && e.sessions.isAlive(now, owner) {
 			return VolumeAwaited, e.waiters.get(id).cell
 		}
 	}

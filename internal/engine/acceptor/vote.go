@@ -33,7 +33,7 @@ func (e *Engine) handlePropose(now clock.Instant, request *wire.Entry) {
 		g := e.store.saveAcceptance(now, c, e.sender, request.Group, expiry)
 		e.store.logAcceptance(now, c.slot, request, wasRenewed)
 		e.waiters.withdraw(c.slot, e.sender, request.Counter)
-		e.promiser.review(now, c, 0)
+		e.promiser.reevaluate(now, c, 0)
 		if isNewBallot {
 			e.lookups.OnAccepted(now, &c.key)
 		}
@@ -127,7 +127,7 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	case request.Flags.Has(wire.FlagExpired):
 		e.promiser.endTerm(c, ballot, 0, 0)
 	}
-	e.promiser.review(now, c, 0)
+	e.promiser.reevaluate(now, c, 0)
 }
 
 // handleForwardedRelease skips only this entry if its proof fails, because the proof's key may have been removed.

@@ -38,7 +38,7 @@ type waiter struct {
 const flagUnreported wire.Flags = 128
 
 func (w *waiter) getsPushes() bool {
-	return !w.flags.Has(wire.FlagReserve) || w.flags.Has(wire.FlagQuiet)
+	return !w.flags.Has(wire.FlagReserve) || w.flags.Has(wire.FlagNoBurst)
 }
 
 type waiterKind uint8

@@ -66,20 +66,20 @@ type Counters struct {
 
 // Channel sends the requests of one layer of a node.
 type Channel struct {
-	Counters Counters
-	config   Config
-	lanes    []*Lane
+	Counters   Counters
+	config     Config
+	sendQueues []*SendQueue
 	// queues holds the peers that wait for the limiter.
 	queues  [queueCount]queue[*Peer]
 	limiter limiter
 	// roundTrip covers all peers, because the lookup layer asks most of them rarely. Its period ends at periodEndsAt.
-	roundTrip      roundTripEstimator
-	periodEndsAt   clock.Instant
-	yield          yieldPeriod
-	minLossTimeout time.Duration
-	timers         timer.Heap[*Peer]
-	sentCount      uint64
-	idleFlights    []*flight
+	roundTrip       roundTripEstimator
+	periodEndsAt    clock.Instant
+	yield           yieldPeriod
+	minLossTimeout  time.Duration
+	timers          timer.Heap[*Peer]
+	sentCount       uint64
+	idleSentPackets []*sentPacket
 	// backgroundSentAt is the time of the last lookup datagram of PriorityLow or lower.
 	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
@@ -88,7 +88,7 @@ type Channel struct {
 	unacknowledged []*Peer
 }
 
-// New returns a Channel without lanes.
+// New returns a Channel without send queues.
 func New(config Config) *Channel {
 	c := &Channel{config: config, minLossTimeout: timing.MinLossTimeout}
 	if config.Layer == wire.LayerLookup {
@@ -108,8 +108,8 @@ func (c *Channel) SetRenewInterval(interval time.Duration) {
 // datagram. It may be called again at any time, its entries may be discarded, and it must not call Mark.
 type Encoder func(now clock.Instant, peer *Peer, handle uint32, batch *wire.Batch)
 
-// Lane is one kind of pending work. Its handles are small indexes that the caller defines.
-type Lane struct {
+// SendQueue is one kind of pending work. Its handles are small indexes that the caller defines.
+type SendQueue struct {
 	// IsOptional, if set, reports whether handle can wait for the caller's next Mark. It is then not repeated early,
 	// and an unresponsive peer gets it only once (N5, N6).
 	IsOptional func(now clock.Instant, peer *Peer, handle uint32) bool
@@ -124,16 +124,16 @@ type Lane struct {
 	encode   Encoder
 }
 
-// AddLane returns a new lane. A datagram is filled from the lanes of its class and the lower ones, in the order of their
+// AddSendQueue returns a new send queue. A datagram is filled from the send queues of its class and the lower ones, in the order of their
 // creation, which must be that of their priorities.
-func (c *Channel) AddLane(priority Priority, class transport.Class, encode Encoder) *Lane {
-	lane := &Lane{channel: c, index: uint32(len(c.lanes)), priority: priority, class: class, encode: encode}
-	c.lanes = append(c.lanes, lane)
-	return lane
+func (c *Channel) AddSendQueue(priority Priority, class transport.Class, encode Encoder) *SendQueue {
+	sendQueue := &SendQueue{channel: c, index: uint32(len(c.sendQueues)), priority: priority, class: class, encode: encode}
+	c.sendQueues = append(c.sendQueues, sendQueue)
+	return sendQueue
 }
 
 // Mark makes handle pending for peer (N1).
-func (l *Lane) Mark(peer *Peer, handle uint32) {
+func (l *SendQueue) Mark(peer *Peer, handle uint32) {
 	for int(l.index) >= len(peer.pending) {
 		peer.pending = append(peer.pending, pendingSet{})
 	}
@@ -141,14 +141,14 @@ func (l *Lane) Mark(peer *Peer, handle uint32) {
 	l.enqueueIfDue(peer)
 }
 
-// IsIdle reports whether peer has acknowledged all handles of the lane.
-func (l *Lane) IsIdle(peer *Peer) bool {
-	return peer.countPending(l) == 0 && !slices.ContainsFunc(peer.flights, func(f *flight) bool {
-		return slices.ContainsFunc(f.items, func(sent item) bool { return sent.lane == l.index })
+// IsIdle reports whether peer has acknowledged all handles of the send queue.
+func (l *SendQueue) IsIdle(peer *Peer) bool {
+	return peer.countPending(l) == 0 && !slices.ContainsFunc(peer.sentPackets, func(f *sentPacket) bool {
+		return slices.ContainsFunc(f.items, func(sent item) bool { return sent.sendQueue == l.index })
 	})
 }
 
-func (l *Lane) enqueueIfDue(peer *Peer) {
+func (l *SendQueue) enqueueIfDue(peer *Peer) {
 	if count := peer.countPending(l); count >= fullItemCount || (count > 0 && l.priority != PriorityDeferred) {
 		l.channel.enqueue(peer, l.priority)
 	}
@@ -164,8 +164,8 @@ func (c *Channel) NewPeer(contact wire.Contact) *Peer {
 
 // Cancel discards all that is pending for peer or in flight to it.
 func (c *Channel) Cancel(peer *Peer) {
-	for len(peer.flights) > 0 {
-		c.removeFlight(peer, 0)
+	for len(peer.sentPackets) > 0 {
+		c.removeSentPacket(peer, 0)
 	}
 	peer.pending = nil
 	c.scheduleTimer(peer)
@@ -213,8 +213,8 @@ func (c *Channel) dequeue(index Priority) *Peer {
 
 // enqueuePending must follow every event that may allow another datagram to peer.
 func (c *Channel) enqueuePending(peer *Peer) {
-	for _, lane := range c.lanes[:len(peer.pending)] {
-		lane.enqueueIfDue(peer)
+	for _, sendQueue := range c.sendQueues[:len(peer.pending)] {
+		sendQueue.enqueueIfDue(peer)
 	}
 }
 
@@ -233,17 +233,17 @@ func (c *Channel) GetQueueDelay() time.Duration { return max(0, c.RoundTrip()-c.
 func (c *Channel) observeLoad(now clock.Instant) { c.loadedUntil = now.Add(timing.MaxRoundTrip) }
 
 // isOptional reports whether all handles of f are.
-func (c *Channel) isOptional(now clock.Instant, peer *Peer, f *flight) bool {
+func (c *Channel) isOptional(now clock.Instant, peer *Peer, f *sentPacket) bool {
 	return !slices.ContainsFunc(f.items, func(sent item) bool {
-		isOptional := c.lanes[sent.lane].IsOptional
+		isOptional := c.sendQueues[sent.sendQueue].IsOptional
 		return isOptional == nil || !isOptional(now, peer, sent.handle)
 	})
 }
 
 // isExpiring reports whether any handle of f is.
-func (c *Channel) isExpiring(f *flight) bool {
+func (c *Channel) isExpiring(f *sentPacket) bool {
 	return slices.ContainsFunc(f.items, func(sent item) bool {
-		isExpiring := c.lanes[sent.lane].IsExpiring
+		isExpiring := c.sendQueues[sent.sendQueue].IsExpiring
 		return isExpiring != nil && isExpiring(sent.handle)
 	})
 }

@@ -23,7 +23,7 @@ type sentDatagram struct {
 	entries []wire.Entry
 }
 
-// testNode is a channel with one lane per priority. Each entry carries the node's state.
+// testNode is a channel with one send queue per priority. Each entry carries the node's state.
 type testNode struct {
 	*Channel
 	t     *testing.T
@@ -46,7 +46,7 @@ func newTestNode(t *testing.T, peerCount int, layer wire.Layer) *testNode {
 		if priority < PriorityNormal {
 			class = transport.ClassRenewal
 		}
-		n.AddLane(priority, class, func(_ clock.Instant, _ *Peer, handle uint32, batch *wire.Batch) {
+		n.AddSendQueue(priority, class, func(_ clock.Instant, _ *Peer, handle uint32, batch *wire.Batch) {
 			if n.state != 0 {
 				batch.Append(&wire.Entry{Kind: wire.KindRelease, Handle: handle, Counter: n.state})
 			}
@@ -74,7 +74,7 @@ func (n *testNode) Send(_ transport.Class, _ netip.AddrPort, payload []byte) {
 func (n *testNode) markHandles(priority Priority, handleCount uint32, peers ...*Peer) {
 	for _, peer := range peers {
 		for handle := range handleCount {
-			n.lanes[priority].Mark(peer, handle)
+			n.sendQueues[priority].Mark(peer, handle)
 		}
 	}
 }
@@ -333,7 +333,7 @@ func TestNodeWithBacklogDoesNotRepeat(t *testing.T) {
 // N5 and N6.
 func TestOptionalHandleIsNotRepeatedAndEndsWithOneProbe(t *testing.T) {
 	n := newTestNode(t, 1, wire.LayerLease)
-	n.lanes[PriorityHeartbeat].IsOptional = func(clock.Instant, *Peer, uint32) bool { return true }
+	n.sendQueues[PriorityHeartbeat].IsOptional = func(clock.Instant, *Peer, uint32) bool { return true }
 	for _, expectedCount := range []int{maxTimeoutCount + 1, 1} {
 		n.markHandles(PriorityHeartbeat, 1, n.peers...)
 		n.requireSent(time.Minute, expectedCount)

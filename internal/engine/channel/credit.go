@@ -90,12 +90,12 @@ func (l *creditLimiter) getMinPendingCount(now clock.Instant, peer *Peer, priori
 	if peer.isLate {
 		return math.MaxInt // The credit of timely peers must not fill its queue (N7).
 	}
-	latest := peer.flights[len(peer.flights)-1]
+	latest := peer.sentPackets[len(peer.sentPackets)-1]
 	if priority < PriorityLow && l.account.lateCount == 0 && now.Sub(latest.sentAt) > timing.SlotRoundTrip {
 		return 1
 	}
 	// A narrow link shows only once its queue has drained, so a burst to one peer starts with one slot and grows with the answers.
-	if len(peer.flights)*computeCost(l.channel.roundTrip.getBase()) >= (1+peer.timelyAnswerCount/2)*slotSize {
+	if len(peer.sentPackets)*computeCost(l.channel.roundTrip.getBase()) >= (1+peer.timelyAnswerCount/2)*slotSize {
 		return math.MaxInt
 	}
 	return fullItemCount
@@ -105,7 +105,7 @@ func (l *creditLimiter) hasOwnQueue(_ clock.Instant, peer *Peer) bool {
 	return peer.isLate && l.account.lateCount == 0
 }
 
-func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *flight) bool {
+func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *sentPacket) bool {
 	account := l.getAccount(f.priority)
 	requiredBalance := account.restingBalance / 2
 	if f.priority < PriorityLow && l.channel.RoundTrip() > timing.RepeatInterval && !l.channel.HasBacklog(now) {
@@ -118,7 +118,7 @@ func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *flight) bool 
 	return true
 }
 
-func (l *creditLimiter) observeSent(now clock.Instant, _ *Peer, f *flight) {
+func (l *creditLimiter) observeSent(now clock.Instant, _ *Peer, f *sentPacket) {
 	account := l.getAccount(f.priority)
 	account.update(now)
 	account.balance -= datagramCredit
@@ -154,14 +154,14 @@ func (l *creditLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 	}
 }
 
-func (l *creditLimiter) observeRepeatOutcome(clock.Instant, *flight, bool) {}
+func (l *creditLimiter) observeRepeatOutcome(clock.Instant, *sentPacket, bool) {}
 
 func (l *creditLimiter) advance(clock.Instant) clock.Instant { return clock.Never }
 
-func (l *creditLimiter) observeDelivery(clock.Instant, *Peer, *flight) {}
+func (l *creditLimiter) observeDelivery(clock.Instant, *Peer, *sentPacket) {}
 
 func (l *creditLimiter) observeTimeout(clock.Instant, *Peer) {}
 
-func (l *creditLimiter) release(*flight) {}
+func (l *creditLimiter) release(*sentPacket) {}
 
 func (l *creditLimiter) observeRecovery() {}

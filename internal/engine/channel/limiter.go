@@ -18,16 +18,16 @@ type limiter interface {
 	// hasOwnQueue reports whether only peer is behind a queue. All nodes then share that queue, and no node's limiter bounds it (N7).
 	hasOwnQueue(now clock.Instant, peer *Peer) bool
 	// admitRepeat reports whether f may be repeated, and if so accounts for that.
-	admitRepeat(now clock.Instant, peer *Peer, f *flight) bool
-	observeSent(now clock.Instant, peer *Peer, f *flight)
+	admitRepeat(now clock.Instant, peer *Peer, f *sentPacket) bool
+	observeSent(now clock.Instant, peer *Peer, f *sentPacket)
 	observeAnswer(now clock.Instant, peer *Peer, received answer)
 	// observeDelivery is called when f is acknowledged, before its release.
-	observeDelivery(now clock.Instant, peer *Peer, f *flight)
+	observeDelivery(now clock.Instant, peer *Peer, f *sentPacket)
 	observeTimeout(now clock.Instant, peer *Peer)
 	// observeRepeatOutcome is called when a repeated datagram is answered. isSpurious tells that its first transmission was.
-	observeRepeatOutcome(now clock.Instant, f *flight, isSpurious bool)
+	observeRepeatOutcome(now clock.Instant, f *sentPacket, isSpurious bool)
 	// release is called, at least once, when f no longer counts as in flight.
-	release(f *flight)
+	release(f *sentPacket)
 	// observeRecovery is called when an unresponsive peer is heard from.
 	observeRecovery()
 }

@@ -14,7 +14,7 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 	received := answer{roundTrip: now.Sub(header.SentAt), priority: PriorityLow}
 	beginsPeriod := false
 	peer.pathSize.observeAck(wire.Ack{Packet: header.Packet})
-	for index, f := range peer.flights {
+	for index, f := range peer.sentPackets {
 		if f.packet == header.Packet && f.reply.add(header) {
 			received.priority = f.priority
 			beginsPeriod = f.priority == PriorityHeartbeat && f.wasIdle
@@ -43,7 +43,7 @@ func (c *Channel) ObserveAck(now clock.Instant, peer *Peer, ack wire.Ack) {
 		return
 	}
 	peer.pathSize.observeAck(ack)
-	for index, f := range slices.Backward(peer.flights) {
+	for index, f := range slices.Backward(peer.sentPackets) {
 		if ack.Covers(f.packet) {
 			c.acknowledge(now, peer, index, ack.SentAt)
 		}
@@ -81,21 +81,21 @@ func (c *Channel) ObserveAlive(peer *Peer) {
 	c.enqueuePending(peer)
 }
 
-// HastenProbe lets an unresponsive peer's next probe leave before the timeout of the last, and be repeated (N6).
-func (c *Channel) HastenProbe(peer *Peer) {
-	peer.isProbeHastened = true
+// ExpediteProbe lets an unresponsive peer's next probe leave before the timeout of the last, and be repeated (N6).
+func (c *Channel) ExpediteProbe(peer *Peer) {
+	peer.isProbeExpedited = true
 	c.declareAllLost(peer)
 	c.enqueuePending(peer)
 }
 
 func (c *Channel) declareAllLost(peer *Peer) {
-	for len(peer.flights) > 0 {
+	for len(peer.sentPackets) > 0 {
 		c.declareLost(peer, 0)
 	}
 }
 
 func (c *Channel) acknowledge(now clock.Instant, peer *Peer, index int, sentAt clock.Instant) {
-	f := peer.flights[index]
+	f := peer.sentPackets[index]
 	if f.isLarge {
 		peer.pathSize = pathSize{}
 	}
@@ -105,7 +105,7 @@ func (c *Channel) acknowledge(now clock.Instant, peer *Peer, index int, sentAt c
 	peer.observeJitter(now.Sub(f.sentAt), f.isOvertaken && f.repeatCount == 0)
 	c.limiter.observeDelivery(now, peer, f)
 	c.shortenOvertakenTimeout(now, peer, index)
-	c.removeFlight(peer, index)
+	c.removeSentPacket(peer, index)
 	c.enqueuePending(peer)
 }
 
@@ -116,8 +116,8 @@ func (c *Channel) shortenOvertakenTimeout(now clock.Instant, peer *Peer, index i
 	if !c.IsLoaded(now) || peer.isLate {
 		return
 	}
-	for _, f := range peer.flights[:index] {
-		if f.class == peer.flights[index].class && !f.isOvertaken {
+	for _, f := range peer.sentPackets[:index] {
+		if f.class == peer.sentPackets[index].class && !f.isOvertaken {
 			f.isOvertaken = true
 			f.timeoutAt = min(f.timeoutAt, f.sentAt.Add(peer.roundTrip.computeUpperBound()+peer.jitter/2))
 			return
@@ -145,11 +145,11 @@ func (c *Channel) observeAnswer(now clock.Instant, peer *Peer, received answer, 
 		peer.roundTrip.observe(received.roundTrip, beginsPeriod)
 		c.observeRoundTrip(now, received.roundTrip)
 		c.limiter.observeAnswer(now, peer, received)
-		for len(peer.flights) > 0 && sentAt.Sub(peer.flights[0].sentAt) > c.minLossTimeout {
+		for len(peer.sentPackets) > 0 && sentAt.Sub(peer.sentPackets[0].sentAt) > c.minLossTimeout {
 			c.declareLost(peer, 0)
 		}
 		c.ObserveAlive(peer)
-		peer.reviewPathSize()
+		peer.reevaluatePathSize()
 	}
 	c.scheduleTimer(peer)
 }
@@ -169,7 +169,7 @@ func (c *Channel) computeLossTimeout(now clock.Instant, peer *Peer) time.Duratio
 }
 
 func (c *Channel) handleTimer(now clock.Instant, peer *Peer) {
-	for index, f := range slices.Backward(peer.flights) {
+	for index, f := range slices.Backward(peer.sentPackets) {
 		if now >= f.timeoutAt {
 			if !peer.IsResponsive() && c.isOptional(now, peer, f) {
 				f.items = f.items[:0]
@@ -199,7 +199,7 @@ func (c *Channel) sendAcks(now clock.Instant) {
 }
 
 // countTimeout counts the datagrams that were in flight together as one timeout.
-func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *flight) {
+func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *sentPacket) {
 	c.Counters.Timeouts++
 	if !f.isLarge {
 		peer.pathSize.largeLossCount = 0 // The size does not explain this loss.
@@ -212,20 +212,20 @@ func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *flight) {
 }
 
 func (c *Channel) declareLost(peer *Peer, index int) {
-	if peer.flights[index].isLarge {
+	if peer.sentPackets[index].isLarge {
 		peer.pathSize.largeLossCount++
 	}
-	for _, lost := range peer.flights[index].items {
-		peer.pending[lost.lane].add(lost.handle)
+	for _, lost := range peer.sentPackets[index].items {
+		peer.pending[lost.sendQueue].add(lost.handle)
 	}
-	c.removeFlight(peer, index)
+	c.removeSentPacket(peer, index)
 }
 
-func (c *Channel) removeFlight(peer *Peer, index int) {
-	f := peer.flights[index]
+func (c *Channel) removeSentPacket(peer *Peer, index int) {
+	f := peer.sentPackets[index]
 	c.limiter.release(f)
-	peer.flights = slices.Delete(peer.flights, index, index+1)
-	c.idleFlights = append(c.idleFlights, f)
+	peer.sentPackets = slices.Delete(peer.sentPackets, index, index+1)
+	c.idleSentPackets = append(c.idleSentPackets, f)
 }
 
 func (c *Channel) scheduleTimer(peer *Peer) {
@@ -233,7 +233,7 @@ func (c *Channel) scheduleTimer(peer *Peer) {
 	if peer.ackAt != 0 {
 		dueAt = min(dueAt, peer.ackAt)
 	}
-	for _, f := range peer.flights {
+	for _, f := range peer.sentPackets {
 		dueAt = min(dueAt, f.repeatAt, f.timeoutAt)
 	}
 	if dueAt == clock.Never {

@@ -29,8 +29,8 @@ type pathSize struct {
 	probeCount  int
 }
 
-// reviewPathSize follows each answer. Losses alone limit no path, because the peer may be down or behind a full queue.
-func (p *Peer) reviewPathSize() {
+// reevaluatePathSize follows each answer. Losses alone limit no path, because the peer may be down or behind a full queue.
+func (p *Peer) reevaluatePathSize() {
 	if !p.isLate && p.pathSize.largeLossCount >= minLargeLossCount {
 		p.pathSize.isLimited = true
 	}

@@ -24,13 +24,13 @@ type Peer struct {
 	// Context belongs to the caller.
 	Context any
 
-	// pending is indexed by lane, and only as long as needed.
-	pending    []pendingSet
-	flights    []*flight
-	isQueued   [queueCount]bool
-	lastPacket uint64
-	roundTrip  roundTripEstimator
-	pathSize   pathSize
+	// pending is indexed by send queue, and only as long as needed.
+	pending     []pendingSet
+	sentPackets []*sentPacket
+	isQueued    [queueCount]bool
+	lastPacket  uint64
+	roundTrip   roundTripEstimator
+	pathSize    pathSize
 	// jitter is the recent maximum of the delay by which the path has reordered datagrams in a mass change.
 	jitter time.Duration
 	// answeredSentAt is the latest send time that the peer has echoed.
@@ -47,8 +47,8 @@ type Peer struct {
 	timelyAnswerCount int
 	// extraProbeTokenCount is what the latest unanswered probe cost beyond one token.
 	extraProbeTokenCount int
-	// isProbeHastened is set from HastenProbe until the next datagram.
-	isProbeHastened bool
+	// isProbeExpedited is set from ExpediteProbe until the next datagram.
+	isProbeExpedited bool
 
 	// received holds the peer's pushes. Their acknowledgement is due at ackAt, unless that is 0.
 	received wire.Ack
@@ -57,8 +57,8 @@ type Peer struct {
 	timer    timer.Timer[*Peer]
 }
 
-// flight is a datagram that is neither acknowledged nor lost.
-type flight struct {
+// sentPacket is a datagram that is neither acknowledged nor lost.
+type sentPacket struct {
 	packet   uint64
 	priority Priority
 	class    transport.Class
@@ -79,8 +79,8 @@ type flight struct {
 }
 
 type item struct {
-	lane   uint32
-	handle uint32
+	sendQueue uint32
+	handle    uint32
 }
 
 // replyParts collects the datagrams of the reply to one transmission.
@@ -123,14 +123,14 @@ func (p *Peer) IsLate() bool { return p.isLate }
 func (p *Peer) HasTimedOut() bool { return p.timeoutCount > 0 }
 
 // IsIdle reports whether nothing is pending for the peer or in flight to it.
-func (p *Peer) IsIdle() bool { return len(p.flights) == 0 && !p.hasPending() }
+func (p *Peer) IsIdle() bool { return len(p.sentPackets) == 0 && !p.hasPending() }
 
 // HasRequestInFlight reports whether a datagram to the peer is neither acknowledged nor lost.
-func (p *Peer) HasRequestInFlight() bool { return len(p.flights) > 0 }
+func (p *Peer) HasRequestInFlight() bool { return len(p.sentPackets) > 0 }
 
 // IsWaitingForWindow reports whether the peer's silence is only due to this node's own queue.
 func (p *Peer) IsWaitingForWindow() bool {
-	return p.timeoutCount == 0 && len(p.flights) == 0 && p.hasPending()
+	return p.timeoutCount == 0 && len(p.sentPackets) == 0 && p.hasPending()
 }
 
 // HasAnsweredSince reports whether the peer has answered a datagram that was sent at instant or later.
@@ -176,16 +176,16 @@ func (p *Peer) isBehindQueue(now clock.Instant) bool {
 	return p.isLate && now.Sub(p.answeredSentAt) < 2*p.RoundTrip()
 }
 
-func (p *Peer) countPending(lane *Lane) int {
-	if int(lane.index) >= len(p.pending) {
+func (p *Peer) countPending(sendQueue *SendQueue) int {
+	if int(sendQueue.index) >= len(p.pending) {
 		return 0
 	}
-	return p.pending[lane.index].getLength()
+	return p.pending[sendQueue.index].getLength()
 }
 
 func (p *Peer) hasPending() bool {
-	for lane := range p.pending {
-		if p.pending[lane].getLength() > 0 {
+	for sendQueue := range p.pending {
+		if p.pending[sendQueue].getLength() > 0 {
 			return true
 		}
 	}
@@ -196,8 +196,8 @@ func (p *Peer) hasFullDatagram() bool {
 	return slices.ContainsFunc(p.pending, func(s pendingSet) bool { return s.getLength() >= fullItemCount })
 }
 
-func (p *Peer) hasFlight(priority Priority) bool {
-	for _, f := range p.flights {
+func (p *Peer) hasSentPacket(priority Priority) bool {
+	for _, f := range p.sentPackets {
 		if f.priority == priority || (f.priority < priority && f.priority != PriorityHeartbeat) {
 			return true
 		}

@@ -52,7 +52,7 @@ func truncate[T any](values []T) []T {
 // pendingSet is a queue of distinct handles. It takes memory only while it is not empty.
 type pendingSet struct{ handles *handleQueue }
 
-// idleHandleQueues holds empty *handleQueue values, so that a burst does not grow a queue per lane and peer.
+// idleHandleQueues holds empty *handleQueue values, so that a burst does not grow one per send queue and peer.
 var idleHandleQueues = sync.Pool{New: func() any { return &handleQueue{bitmap: map[uint32]uint64{}} }}
 
 func (s *pendingSet) getLength() int {

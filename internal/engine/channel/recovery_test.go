@@ -19,7 +19,7 @@ func TestTimelyAnswersToProbesRecoverAllPeersAfterLongQueue(t *testing.T) {
 	n.markHandles(PriorityNormal, 1, n.peers...)
 	n.runFor(time.Minute)
 	for _, peer := range n.peers {
-		n.HastenProbe(peer) // A push has arrived.
+		n.ExpediteProbe(peer) // A push has arrived.
 	}
 	for range maxRecoveryTime / time.Millisecond {
 		n.answerRequests(n.runFor(time.Millisecond)...)

@@ -14,7 +14,7 @@ import (
 // sendRequest gives peer its turn in the window, if N3 allows. It reports whether a datagram has left.
 func (c *Channel) sendRequest(now clock.Instant, peer *Peer, priority Priority) bool {
 	minPendingCount := 1
-	if peer.hasFlight(priority) {
+	if peer.hasSentPacket(priority) {
 		minPendingCount = c.limiter.getMinPendingCount(now, peer, priority)
 	}
 	if !peer.IsResponsive() {
@@ -24,9 +24,9 @@ func (c *Channel) sendRequest(now clock.Instant, peer *Peer, priority Priority) 
 	if c.limiter.hasOwnQueue(now, peer) {
 		maxSize = maxProbeSize
 	}
-	for _, lane := range c.lanes {
-		if lane.priority == priority && peer.countPending(lane) >= minPendingCount {
-			return c.transmit(now, peer, lane, maxSize)
+	for _, sendQueue := range c.sendQueues {
+		if sendQueue.priority == priority && peer.countPending(sendQueue) >= minPendingCount {
+			return c.transmit(now, peer, sendQueue, maxSize)
 		}
 	}
 	return false
@@ -38,13 +38,15 @@ func (c *Channel) sendProbe(now clock.Instant, peer *Peer) {
 	if peer.IsResponsive() {
 		return
 	}
-	isUrgent := slices.ContainsFunc(c.lanes, func(lane *Lane) bool { return lane.priority == PriorityUrgent && peer.countPending(lane) > 0 })
-	if len(peer.flights) > 0 && !isUrgent {
+	isUrgent := slices.ContainsFunc(c.sendQueues, func(sendQueue *SendQueue) bool {
+		return sendQueue.priority == PriorityUrgent && peer.countPending(sendQueue) > 0
+	})
+	if len(peer.sentPackets) > 0 && !isUrgent {
 		return
 	}
 	c.declareAllLost(peer)
-	for _, lane := range c.lanes {
-		if peer.countPending(lane) > 0 && c.transmit(now, peer, lane, maxProbeSize) {
+	for _, sendQueue := range c.sendQueues {
+		if peer.countPending(sendQueue) > 0 && c.transmit(now, peer, sendQueue, maxProbeSize) {
 			return
 		}
 	}
@@ -55,11 +57,11 @@ func (c *Channel) truncateProbeTime(instant clock.Instant) clock.Instant {
 	return clock.Instant(time.Duration(instant).Truncate(c.minLossTimeout))
 }
 
-// transmit sends one datagram with the priority and class of lane, and reports whether there was anything to send.
-func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize int) bool {
-	f := c.allocateFlight()
-	*f = flight{
-		packet: peer.lastPacket + 1, priority: lane.priority, class: lane.class, items: f.items[:0],
+// transmit sends one datagram with the priority and class of sendQueue, and reports whether there was anything to send.
+func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, maxSize int) bool {
+	f := c.allocateSentPacket()
+	*f = sentPacket{
+		packet: peer.lastPacket + 1, priority: sendQueue.priority, class: sendQueue.class, items: f.items[:0],
 		sentAt: now, repeatAt: clock.Never, timeoutAt: now.Add(c.computeLossTimeout(now, peer)),
 	}
 	batch := c.beginBatch(now, peer, f.class, f.packet)
@@ -74,20 +76,20 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 	c.enqueuePending(peer)
 	if len(f.items) == 0 {
 		batch.Discard()
-		c.idleFlights = append(c.idleFlights, f)
+		c.idleSentPackets = append(c.idleSentPackets, f)
 		return false
 	}
 	isRepeatable := batch.Len() <= maxRepeatedSize || (c.config.Layer == wire.LayerLookup && c.isExpiring(f))
-	if (peer.IsResponsive() || peer.isProbeHastened) && isRepeatable {
+	if (peer.IsResponsive() || peer.isProbeExpedited) && isRepeatable {
 		f.repeatAt = now.Add(peer.roundTrip.computeExpected() + timing.RepeatInterval)
 	}
 	f.isLarge = !batch.Header.IsSizeLimited && batch.IsLarge()
 	f.isBulk = f.priority != PriorityHeartbeat && len(f.items) >= bulkItemCount
-	peer.isProbeHastened = false
+	peer.isProbeExpedited = false
 	c.sentCount++
 	c.limiter.observeSent(now, peer, f)
 	peer.lastPacket = f.packet
-	peer.flights = append(peer.flights, f)
+	peer.sentPackets = append(peer.sentPackets, f)
 	// Outside a mass change, a window that other peers fill hardly delays a timely one (N4).
 	if peer.isLate || c.IsLoaded(now) {
 		batch.Header.HasBacklog = batch.Header.HasBacklog || c.HasBacklog(now)
@@ -98,21 +100,21 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 }
 
 // fillBatch moves pending handles to f, and reports whether all fit.
-func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *flight, batch *wire.Batch, maxSize int) bool {
+func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *sentPacket, batch *wire.Batch, maxSize int) bool {
 	maxSize = min(maxSize, batch.LimitToOneDatagram())
-	for _, lane := range c.lanes {
-		for lane.class >= f.class && peer.countPending(lane) > 0 {
-			pending := &peer.pending[lane.index]
+	for _, sendQueue := range c.sendQueues {
+		for sendQueue.class >= f.class && peer.countPending(sendQueue) > 0 {
+			pending := &peer.pending[sendQueue.index]
 			handle := pending.list()[0]
 			size := batch.Len()
-			lane.encode(now, peer, handle, batch)
+			sendQueue.encode(now, peer, handle, batch)
 			if size > 0 && batch.Len() > maxSize {
 				batch.Truncate(size)
 				return false
 			}
 			pending.removeFirst()
 			if batch.Len() > size {
-				f.items = append(f.items, item{lane.index, handle})
+				f.items = append(f.items, item{sendQueue.index, handle})
 			}
 		}
 	}
@@ -120,7 +122,7 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *flight, batch *wir
 }
 
 // repeat sends f again, with its packet number, if the node is otherwise idle and has the budget (N6).
-func (c *Channel) repeat(now clock.Instant, peer *Peer, f *flight) {
+func (c *Channel) repeat(now clock.Instant, peer *Peer, f *sentPacket) {
 	const maxRepeatCount = 4
 	f.repeatAt = clock.Never
 	// A step or an expiring handle must not wait for a timeout because of a load that has already been sent.
@@ -131,7 +133,7 @@ func (c *Channel) repeat(now clock.Instant, peer *Peer, f *flight) {
 	batch := c.beginBatch(now, peer, f.class, f.packet)
 	maxSize := batch.LimitToOneDatagram()
 	for _, sent := range f.items {
-		c.lanes[sent.lane].encode(now, peer, sent.handle, batch)
+		c.sendQueues[sent.sendQueue].encode(now, peer, sent.handle, batch)
 	}
 	if batch.Len() > maxSize {
 		batch.Discard()
@@ -190,12 +192,12 @@ func (c *Channel) finishBatch(peer *Peer, batch *wire.Batch) {
 	c.scheduleTimer(peer)
 }
 
-func (c *Channel) allocateFlight() *flight {
-	last := len(c.idleFlights) - 1
+func (c *Channel) allocateSentPacket() *sentPacket {
+	last := len(c.idleSentPackets) - 1
 	if last < 0 {
-		return &flight{}
+		return &sentPacket{}
 	}
-	f := c.idleFlights[last]
-	c.idleFlights = c.idleFlights[:last]
+	f := c.idleSentPackets[last]
+	c.idleSentPackets = c.idleSentPackets[:last]
 	return f
 }

@@ -84,7 +84,7 @@ func (l *windowLimiter) advance(now clock.Instant) clock.Instant {
 	}
 	for priority := PriorityHigh; priority < priorityCount && now >= l.stalledAt; priority++ {
 		for _, peer := range l.channel.queues[2*priority].list() {
-			if !peer.isRepeatedlyLate() && !peer.hasFlight(priority) && l.channel.sendRequest(now, peer, priority) {
+			if !peer.isRepeatedlyLate() && !peer.hasSentPacket(priority) && l.channel.sendRequest(now, peer, priority) {
 				l.shrinkWindow(minSlotCount) // Its answer must not make the window grow.
 				return l.stalledAt
 			}
@@ -111,7 +111,7 @@ func (l *windowLimiter) observeTimeout(now clock.Instant, peer *Peer) {
 }
 
 func (l *windowLimiter) getMinPendingCount(now clock.Instant, peer *Peer, priority Priority) int {
-	isPathLong := priority <= PriorityNormal && len(peer.flights)*computeCost(peer.BaseRoundTrip()) < slotSize/2
+	isPathLong := priority <= PriorityNormal && len(peer.sentPackets)*computeCost(peer.BaseRoundTrip()) < slotSize/2
 	switch w := l.getWindow(priority); {
 	case priority > PriorityUrgent && l.hasOwnQueue(now, peer):
 		return math.MaxInt
@@ -127,11 +127,11 @@ func (l *windowLimiter) getMinPendingCount(now clock.Instant, peer *Peer, priori
 }
 
 // admitRepeat lets a node with a backlog repeat only its renewals.
-func (l *windowLimiter) admitRepeat(now clock.Instant, peer *Peer, f *flight) bool {
+func (l *windowLimiter) admitRepeat(now clock.Instant, peer *Peer, f *sentPacket) bool {
 	return !peer.isLate && (f.priority <= PriorityUrgent || !l.channel.HasBacklog(now)) && l.repeatBudget.take(now)
 }
 
-func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *flight) {
+func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *sentPacket) {
 	if f.isBulk {
 		l.channel.observeLoad(now)
 	}
@@ -180,7 +180,7 @@ func (l *windowLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 }
 
 // observeDelivery lets bulk work that uses the window enlarge it on a long path without a queue.
-func (l *windowLimiter) observeDelivery(now clock.Instant, peer *Peer, f *flight) {
+func (l *windowLimiter) observeDelivery(now clock.Instant, peer *Peer, f *sentPacket) {
 	w := &l.window
 	isBulkBound := f.isBulk && w.size >= l.getMaxSize() && 3*w.used >= w.size
 	if isBulkBound && peer.isLongPathUnqueued(now.Sub(f.sentAt)) {
@@ -201,7 +201,7 @@ func (l *windowLimiter) hasOwnQueue(now clock.Instant, peer *Peer) bool {
 }
 
 // observeRepeatOutcome charges more for the repeats of a datagram that was in a queue, to which they only add.
-func (l *windowLimiter) observeRepeatOutcome(now clock.Instant, f *flight, isSpurious bool) {
+func (l *windowLimiter) observeRepeatOutcome(now clock.Instant, f *sentPacket, isSpurious bool) {
 	const spuriousTokenCount = 3
 	if isSpurious {
 		l.repeatBudget.spend(now, spuriousTokenCount*f.repeatCount)
@@ -210,7 +210,7 @@ func (l *windowLimiter) observeRepeatOutcome(now clock.Instant, f *flight, isSpu
 	}
 }
 
-func (l *windowLimiter) release(f *flight) {
+func (l *windowLimiter) release(f *sentPacket) {
 	l.getWindow(f.priority).used -= f.cost
 	f.cost = 0
 }

@@ -24,9 +24,9 @@ type exitReporter struct {
 	onNewerMap func(netip.AddrPort)
 
 	// channel is nil unless a report is in progress.
-	channel *channel.Channel
-	lane    *channel.Lane
-	peers   map[placement.MemberID]*channel.Peer
+	channel   *channel.Channel
+	sendQueue *channel.SendQueue
+	peers     map[placement.MemberID]*channel.Peer
 	// highestMapVersion is the highest in any reply.
 	highestMapVersion uint64
 	// acknowledgedCellCount is the length of the prefix of the map's cells in which majorities have replied.
@@ -43,7 +43,7 @@ func (e *Engine) ReportExits(now clock.Instant, owners []paxoslease.Owner, onAck
 	r.channel = channel.New(channel.Config{
 		Endpoint: r.endpoint, SlotCount: exitReportSlotCount, CompleteHeader: func(clock.Instant, *channel.Peer, *wire.Header) {},
 	})
-	r.lane = r.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, func(_ clock.Instant, _ *channel.Peer, _ uint32, batch *wire.Batch) {
+	r.sendQueue = r.channel.AddSendQueue(channel.PriorityHigh, transport.ClassRenewal, func(_ clock.Instant, _ *channel.Peer, _ uint32, batch *wire.Batch) {
 		for _, owner := range owners {
 			batch.Append(&wire.Entry{Kind: wire.KindOwnerExited, Ballot: paxoslease.Ballot{Owner: owner}})
 		}
@@ -73,7 +73,7 @@ func (r *exitReporter) addAcceptor(id placement.MemberID) {
 	if r.peers[id] == nil {
 		acceptor, _ := r.clusterMap.FindAcceptor(id)
 		r.peers[id] = r.channel.NewPeer(wire.Contact{Node: wire.NodeID(id), Address: acceptor.Address})
-		r.lane.Mark(r.peers[id], 0)
+		r.sendQueue.Mark(r.peers[id], 0)
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *exitReporter) checkAcknowledgements() {
 }
 
 func (r *exitReporter) hasMajority(members []placement.MemberID) bool {
-	pending := slices.DeleteFunc(slices.Clone(members), func(id placement.MemberID) bool { return r.lane.IsIdle(r.peers[id]) })
+	pending := slices.DeleteFunc(slices.Clone(members), func(id placement.MemberID) bool { return r.sendQueue.IsIdle(r.peers[id]) })
 	return len(members) == 0 || 2*len(pending) < len(members)
 }
 
@@ -122,7 +122,7 @@ func (r *exitReporter) advance(now clock.Instant) clock.Instant {
 		return r.channel.Advance(now)
 	}
 	r.channel = nil
-	r.lane = nil
+	r.sendQueue = nil
 	clear(r.peers)
 	return clock.Never
 }

@@ -18,8 +18,8 @@ type Coordinator struct {
 	lookups *lookup.Client
 	// local serves the requests for this process's own terms.
 	local *Responder
-	// lane is nil before the first search for another server's term.
-	lane          *channel.Lane
+	// sendQueue is nil before the first search for another server's term.
+	sendQueue     *channel.SendQueue
 	runs          []*Run
 	operations    slab.Handles[operation]
 	timers        timer.Heap[*operation]
@@ -38,11 +38,11 @@ func (c *Coordinator) StartJob(job Job) *Run {
 	return run
 }
 
-// prepareRemoteRequests spares the other clients the cost of a lane and of the holders' descriptions.
+// prepareRemoteRequests spares the other clients the cost of a send queue and of the holders' descriptions.
 func (c *Coordinator) prepareRemoteRequests() {
-	if c.lane == nil {
+	if c.sendQueue == nil {
 		c.lookups.DescribeTerms()
-		c.lane = c.lookups.AddActionLane(c.encodeRequest)
+		c.sendQueue = c.lookups.AddActionSendQueue(c.encodeRequest)
 	}
 }
 
@@ -58,7 +58,7 @@ func (c *Coordinator) findOwnTerm(key placement.VolumeKey) lookup.Answer {
 // sendRequest can finish o.
 func (c *Coordinator) sendRequest(now clock.Instant, o *operation) {
 	if o.contact != (wire.Contact{}) {
-		c.lane.Mark(c.lookups.GetServerPeer(o.contact), o.handle)
+		c.sendQueue.Mark(c.lookups.GetServerPeer(o.contact), o.handle)
 		return
 	}
 	request := o.buildRequest()

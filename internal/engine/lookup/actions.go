@@ -17,9 +17,9 @@ type TermDescription struct {
 // DescribeTerms makes all later answers from other servers have a Description.
 func (c *Client) DescribeTerms() { c.resolver.confirmFlags = wire.FlagDescribe }
 
-// AddActionLane returns a lane for wire.KindRequestAction, which shares the credit of the lookups.
-func (c *Client) AddActionLane(encode channel.Encoder) *channel.Lane {
-	return c.channel.AddLane(channel.PriorityHigh, transport.ClassLookup, encode)
+// AddActionSendQueue returns a send queue for wire.KindRequestAction, which shares the credit of the lookups.
+func (c *Client) AddActionSendQueue(encode channel.Encoder) *channel.SendQueue {
+	return c.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, encode)
 }
 
 // GetServerPeer returns the peer at contact. An idle peer is removed, so the caller must not keep it.

@@ -146,7 +146,7 @@ func (c *Client) GetStatus() Status {
 func (c *Client) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
 	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
 	c.peers.sweep(now)
-	c.confirmer.reviewDenied(now)
+	c.confirmer.reevaluateDenied(now)
 	next := min(c.subscriptions.advance(now), c.link.advance(now), c.watches.waits.advance(now))
 	next = min(next, c.admission.advance(now))
 	c.watches.timers.RunDue(now, c.watches.handleTimer)

@@ -91,8 +91,8 @@ func (c *confirmer) dropExpired(now clock.Instant) {
 	}
 }
 
-// reviewDenied confirms the new terms to those who have asked too early.
-func (c *confirmer) reviewDenied(now clock.Instant) {
+// reevaluateDenied confirms the new terms to those who have asked too early.
+func (c *confirmer) reevaluateDenied(now clock.Instant) {
 	if !c.hasNewTerms {
 		return
 	}

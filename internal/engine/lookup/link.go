@@ -23,8 +23,8 @@ type relayLink struct {
 	peers         *peerTable
 	registry      *registry
 	subscriptions *subscriptionSet
-	// In lane, handle 0 is the poll, and the others are the fetches of the subscriptions.
-	lane *channel.Lane
+	// In sendQueue, handle 0 is the poll, and the others are the fetches of the subscriptions.
+	sendQueue *channel.SendQueue
 	// candidates are the same for the whole pod. The one at candidateIndex is the relay.
 	candidates     []placement.MemberID
 	candidateIndex int
@@ -49,9 +49,9 @@ func newRelayLink(config *ClientConfig, peers *peerTable, registry *registry) *r
 	if config.Endpoint.IsReadOnly() {
 		class = transport.ClassLookup
 	}
-	l.lane = peers.channel.AddLane(channel.PriorityHeartbeat, class, l.encodePoll)
+	l.sendQueue = peers.channel.AddSendQueue(channel.PriorityHeartbeat, class, l.encodePoll)
 	// A silent relay is replaced anyway, and the repeats of a whole pod would overload a slow one.
-	l.lane.IsOptional = func(clock.Instant, *channel.Peer, uint32) bool { return true }
+	l.sendQueue.IsOptional = func(clock.Instant, *channel.Peer, uint32) bool { return true }
 	return l
 }
 
@@ -88,7 +88,7 @@ func (l *relayLink) join(now clock.Instant) {
 func (l *relayLink) poll(now clock.Instant) {
 	peer := l.peers.getAcceptor(placement.MemberID(l.getRelay()))
 	for handle := range uint32(1 + len(l.subscriptions.subscriptions)) {
-		l.lane.Mark(peer, handle)
+		l.sendQueue.Mark(peer, handle)
 	}
 	if !l.isPolling {
 		l.isPolling = true
@@ -104,7 +104,7 @@ func (l *relayLink) encodePoll(_ clock.Instant, peer *channel.Peer, handle uint3
 	switch {
 	case peer.Node != l.getRelay():
 	case handle == 0:
-		batch.Append(&wire.Entry{Kind: wire.KindPoll, Flags: wire.FlagSlot.If(l.isJoined), Value: l.registry.generation})
+		batch.Append(&wire.Entry{Kind: wire.KindPoll, Flags: wire.FlagSlot.If(l.isJoined), Value: l.registry.invalidationSequence})
 	default:
 		l.subscriptions.appendFetch(int(handle-1), batch)
 	}
@@ -189,7 +189,7 @@ func (l *relayLink) advance(now clock.Instant) clock.Instant {
 	}
 	l.isPolling = false
 	l.dueAt = clock.Never
-	l.isJoined = l.registry.isNeeded(l.registry.generation)
+	l.isJoined = l.registry.isNeeded(l.registry.invalidationSequence)
 	if l.isJoined || len(l.subscriptions.subscriptions) > 0 {
 		l.poll(now)
 	}

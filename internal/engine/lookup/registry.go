@@ -11,9 +11,9 @@ import (
 // been invalidated is held now, with at least the time left that the relay has asked for.
 type registry struct {
 	terms slab.Keyed[placement.VolumeKey, registeredTerm]
-	// generation counts all invalidations. The latest are in invalidations, by generation.
-	generation    uint64
-	invalidations [wire.MaxInvalidations]wire.Invalidation
+	// invalidationSequence counts all invalidations. The latest are in invalidations, by sequence number.
+	invalidationSequence uint64
+	invalidations        [wire.MaxInvalidations]wire.Invalidation
 }
 
 type registeredTerm struct {
@@ -26,9 +26,9 @@ func newRegistry(seed uint64) *registry {
 	return &registry{terms: slab.NewKeyed(seed, func(t *registeredTerm) placement.VolumeKey { return t.key })}
 }
 
-// isNeeded reports whether a relay that has logged loggedGeneration invalidations needs a heartbeat.
-func (r *registry) isNeeded(loggedGeneration uint64) bool {
-	return r.terms.Len() > 0 || loggedGeneration != r.generation
+// isNeeded reports whether a relay that has logged loggedSequence invalidations needs a heartbeat.
+func (r *registry) isNeeded(loggedSequence uint64) bool {
+	return r.terms.Len() > 0 || loggedSequence != r.invalidationSequence
 }
 
 func (r *registry) register(key placement.VolumeKey, term Term, watcher wire.NodeID) {
@@ -41,8 +41,8 @@ func (r *registry) register(key placement.VolumeKey, term Term, watcher wire.Nod
 }
 
 func (r *registry) invalidate(registered *registeredTerm) {
-	r.invalidations[r.generation%wire.MaxInvalidations] = wire.Invalidation{Hash: wire.HashKey(&registered.key), Audience: registered.audience}
-	r.generation++
+	r.invalidations[r.invalidationSequence%wire.MaxInvalidations] = wire.Invalidation{Hash: wire.HashKey(&registered.key), Audience: registered.audience}
+	r.invalidationSequence++
 	r.terms.Remove(registered)
 }
 
@@ -62,12 +62,12 @@ func (r *registry) completeHeartbeat(now clock.Instant, request, heartbeat *wire
 	for _, registered := range short {
 		r.invalidate(registered)
 	}
-	heartbeat.Value = r.generation
-	if r.generation-request.Value > wire.MaxInvalidations {
+	heartbeat.Value = r.invalidationSequence
+	if r.invalidationSequence-request.Value > wire.MaxInvalidations {
 		heartbeat.Flags = wire.FlagAllTerms
 		return
 	}
-	for generation := request.Value; generation < r.generation; generation++ {
-		heartbeat.Data = r.invalidations[generation%wire.MaxInvalidations].AppendTo(heartbeat.Data)
+	for sequence := request.Value; sequence < r.invalidationSequence; sequence++ {
+		heartbeat.Data = r.invalidations[sequence%wire.MaxInvalidations].AppendTo(heartbeat.Data)
 	}
 }

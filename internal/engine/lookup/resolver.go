@@ -31,7 +31,7 @@ type resolver struct {
 	// In order of priority. Under overload, finishing a call must go before starting another. Watches ask a
 	// pushed candidate first, because the others may be a failed rack, and a located one last, so that they have
 	// located many of its volumes by then.
-	callLane, callLocateLane, pushedHolderLane, watchLocateLane, knownHolderLane, newHolderLane *channel.Lane
+	callQueue, callLocateQueue, pushedHolderQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -50,14 +50,14 @@ type resolver struct {
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
 	r := &resolver{config: config, status: status, peers: peers}
 	r.queries = slab.NewKeyed(config.Seed, func(q *query) placement.VolumeKey { return q.ref.Key })
-	r.callLane = peers.channel.AddLane(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
-	r.callLane.IsExpiring = r.isHedged
-	r.callLocateLane = peers.channel.AddLane(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
-	r.pushedHolderLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
-	r.pushedHolderLane.IsExpiring = isAlwaysExpiring
-	r.watchLocateLane = peers.channel.AddLane(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
-	r.knownHolderLane = peers.channel.AddLane(channel.PriorityLower, transport.ClassLookup, r.encodeConfirm)
-	r.newHolderLane = peers.channel.AddLane(channel.PriorityLowest, transport.ClassLookup, r.encodeConfirm)
+	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
+	r.callQueue.IsExpiring = r.isHedged
+	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
+	r.pushedHolderQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
+	r.pushedHolderQueue.IsExpiring = isAlwaysExpiring
+	r.watchLocateQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
+	r.knownHolderQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeConfirm)
+	r.newHolderQueue = peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, r.encodeConfirm)
 	return r
 }
 

@@ -85,7 +85,7 @@ func (r *resolver) hedge(now clock.Instant, q *query) {
 	}
 }
 
-// isHedged implements channel.Lane.IsExpiring for a call, whose timeout has room for only three loss timeouts.
+// isHedged implements channel.SendQueue.IsExpiring for a call, whose timeout has room for only three loss timeouts.
 func (r *resolver) isHedged(handle uint32) bool {
 	q := r.queries.FindByHandle(handle)
 	return q != nil && q.hedgeCount > 0
@@ -155,13 +155,13 @@ func (r *resolver) askNextMember(q *query) {
 }
 
 func (r *resolver) askMembers(q *query, members paxoslease.MemberSet) {
-	lane := r.watchLocateLane
+	sendQueue := r.watchLocateQueue
 	if len(q.calls) > 0 {
-		lane = r.callLocateLane
+		sendQueue = r.callLocateQueue
 	}
 	for member, peer := range q.cell.members {
 		if (members &^ q.asked).Has(member) {
-			lane.Mark(peer, q.handle)
+			sendQueue.Mark(peer, q.handle)
 		}
 	}
 	q.asked |= members
@@ -174,16 +174,16 @@ func (r *resolver) openCandidate(q *query, c *candidate) {
 }
 
 func (r *resolver) askCandidate(q *query, server *remoteServer) {
-	lane := r.newHolderLane
+	sendQueue := r.newHolderQueue
 	switch c := q.findCandidate(server.contact.Node); {
 	case len(q.calls) > 0:
-		lane = r.callLane
+		sendQueue = r.callQueue
 	case c != nil && c.isPushed:
-		lane = r.pushedHolderLane
+		sendQueue = r.pushedHolderQueue
 	case server == q.watched.holder:
-		lane = r.knownHolderLane
+		sendQueue = r.knownHolderQueue
 	}
-	lane.Mark(r.peers.connect(server).peer, q.handle)
+	sendQueue.Mark(r.peers.connect(server).peer, q.handle)
 }
 
 // finishVacant handles a pass in which the cell has named nobody who confirmed.

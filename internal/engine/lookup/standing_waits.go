@@ -16,8 +16,8 @@ import (
 // standingWaits keeps every confirmed watch registered at two members of its cell, which push the volume's next
 // acceptance. A holder that has failed cannot tell its watchers anything.
 type standingWaits struct {
-	watches *watchTable
-	lane    *channel.Lane
+	watches   *watchTable
+	sendQueue *channel.SendQueue
 	// members has the result of peerTable.selectWaitMembers for each cell in use.
 	members map[placement.CellID][]*channel.Peer
 	// pending holds the handles of the volumes that are registered at registerAt.
@@ -33,7 +33,7 @@ func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
 	w := &standingWaits{watches: watches, members: map[placement.CellID][]*channel.Peer{}, registerAt: clock.Never}
 	// Clients that start together must not renew together.
 	w.renewAt = now.Add(timing.WaitRenewInterval - time.Duration(watches.config.Seed%uint64(timing.WaitRenewInterval/2)))
-	w.lane = watches.peers.channel.AddLane(channel.PriorityLowest, transport.ClassLookup, w.encodeRegistration)
+	w.sendQueue = watches.peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, w.encodeRegistration)
 	return w
 }
 
@@ -58,7 +58,7 @@ func (w *standingWaits) getMembers(cell placement.CellID) []*channel.Peer {
 func (w *standingWaits) register(now clock.Instant, v *watchedVolume, isSelected func(member *channel.Peer) bool) {
 	for _, member := range w.getMembers(w.watches.config.Map.FindCell(v.ref)) {
 		if isSelected(member) {
-			w.lane.Mark(member, v.handle)
+			w.sendQueue.Mark(member, v.handle)
 			w.probeUntil = now.Add(w.watches.config.Map.Timing.LeaseDuration)
 		}
 	}

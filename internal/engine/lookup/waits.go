@@ -45,9 +45,9 @@ func getClientID(header *wire.Header) clientID {
 
 // waitTable pushes the changes of a record to the clients that wait for them at this acceptor (N5).
 type waitTable struct {
-	config  *ServerConfig
-	channel *channel.Channel
-	lane    *channel.Lane
+	config    *ServerConfig
+	channel   *channel.Channel
+	sendQueue *channel.SendQueue
 	// lifetime is how long a push is retransmitted, and how long a query's wait outlasts the record.
 	lifetime  time.Duration
 	volumes   slab.Keyed[placement.VolumeKey, awaitedVolume]
@@ -85,12 +85,12 @@ type waitingClient struct {
 func newWaitTable(sender *channel.Channel, config *ServerConfig) *waitTable {
 	t := &waitTable{config: config, channel: sender, clients: map[clientID]*waitingClient{}}
 	t.resetVolumes()
-	t.lane = sender.AddLane(channel.PriorityLow, transport.ClassLookup, t.encodePush)
-	t.lane.IsExpiring = isAlwaysExpiring
+	t.sendQueue = sender.AddSendQueue(channel.PriorityLow, transport.ClassLookup, t.encodePush)
+	t.sendQueue.IsExpiring = isAlwaysExpiring
 	return t
 }
 
-// isAlwaysExpiring implements channel.Lane.IsExpiring for the steps of a push, whose delay adds to a freeze.
+// isAlwaysExpiring implements channel.SendQueue.IsExpiring for the steps of a push, whose delay adds to a freeze.
 func isAlwaysExpiring(uint32) bool { return true }
 
 func (t *waitTable) resetVolumes() {
@@ -145,7 +145,7 @@ func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *p
 	v := t.add(client, key, now.Add(standingWaitLifetime))
 	if isOutdated {
 		v.changedAt = now
-		t.lane.Mark(client.peer, v.handle)
+		t.sendQueue.Mark(client.peer, v.handle)
 	}
 }
 
@@ -236,7 +236,7 @@ func (t *waitTable) queueVolume(now clock.Instant, v *awaitedVolume) (isComplete
 			w.expiresAt = min(w.expiresAt, now.Add(t.lifetime)) // It needs the wait only if its attempt fails.
 			w.isDue = false
 		case w.isDue && !mustWaitFor(w.client.owner):
-			t.lane.Mark(w.client.peer, v.handle)
+			t.sendQueue.Mark(w.client.peer, v.handle)
 			w.isDue = false
 		}
 	}

@@ -48,9 +48,9 @@ func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) 
 	return min(longest, max(min(timing.UrgentTimeLeft, d.Lease)/2+3*roundTrip, 7*roundTrip))
 }
 
-// LimitStepDelay shortens the delay between the steps of a long lease. Each renewal loses the drift margin, which
+// LimitEarlyRenewalDelay shortens the delay between the early renewals of a long lease. Each renewal loses the drift margin, which
 // then takes most or all of the slack, so its terms gain time only from renewals that follow each other closely.
-func (d Durations) LimitStepDelay(delay time.Duration) time.Duration {
+func (d Durations) LimitEarlyRenewalDelay(delay time.Duration) time.Duration {
 	if driftMargin := d.Lease - DivideByDrift(d.Lease); driftMargin <= timing.ExtensionSlack/2 {
 		return delay
 	}

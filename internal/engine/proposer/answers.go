@@ -150,7 +150,7 @@ func (p *Proposer) handlePromise(now clock.Instant, a answer) {
 		v.blocked.Remove(a.member)
 		v.isContested = v.isContested || a.Flags.Has(wire.FlagContested)
 		v.isAlone = (isFirst || v.isAlone) && a.Flags.Has(wire.FlagAlone)
-		v.needsReserves = v.needsReserves || a.Flags.Has(wire.FlagQuiet)
+		v.needsReserves = v.needsReserves || a.Flags.Has(wire.FlagNoBurst)
 		if isFirst || v.cell.Quorum.HasMajority(v.promised) != hadMajority {
 			v.partialSince = now
 			p.timers.SetNoLaterThan(&v.timer, v.cell.computeReviewTime(now))

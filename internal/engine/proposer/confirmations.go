@@ -38,8 +38,8 @@ type confirmer struct {
 	volumes  *volumeTable
 	sessions *session.Table
 	cells    map[placement.CellID]*cell
-	// lane carries the confirmations, and voteLane the KindCheckVote entries.
-	lane, voteLane *channel.Lane
+	// sendQueue carries the confirmations, and voteQueue the KindCheckVote entries.
+	sendQueue, voteQueue *channel.SendQueue
 	// pingedCells holds the cells that have pings.
 	pingedCells []*cell
 }
@@ -126,7 +126,7 @@ func (c *confirmer) requestAnswers(now clock.Instant, pinged *cell) clock.Instan
 	}
 	if now >= pinged.votes.nextCheckAt {
 		pinged.votes.nextCheckAt = now.Add(reviewInterval)
-		pinged.Mark(c.voteLane, ^voting&^pinged.FindSilentMembers(), uint32(pinged.ID))
+		pinged.Mark(c.voteQueue, ^voting&^pinged.FindSilentMembers(), uint32(pinged.ID))
 	}
 	return pinged.votes.nextCheckAt
 }
@@ -146,7 +146,7 @@ func (c *confirmer) advance(now clock.Instant) clock.Instant {
 			}
 			if v := c.findCandidate(now, asked); v != nil {
 				v.claim.confirmedAt.Store(int64(now))
-				c.lane.Mark(asked.member.Peer, asked.questionID)
+				c.sendQueue.Mark(asked.member.Peer, asked.questionID)
 			}
 		}
 		pinged.pings = nil

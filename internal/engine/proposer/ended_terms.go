@@ -13,7 +13,7 @@ type endedTerm struct {
 	reason EndReason
 	// hasFailed is set if the claim was marked as failed.
 	hasFailed bool
-	// timer schedules reviewEndedTerm.
+	// timer schedules reevaluateEndedTerm.
 	timer timer.Timer[*volume]
 }
 
@@ -28,9 +28,9 @@ func (p *Proposer) scheduleEndedTermReview(now clock.Instant, v *volume) {
 	p.endedTerms.Set(&v.endedTerm.timer, now.Add(paxoslease.MultiplyByDrift(p.sessions.Map().Timing.MaxLeaseDuration)))
 }
 
-// reviewEndedTerm runs after the term's records have expired. If a majority votes, each standby has had its turn,
+// reevaluateEndedTerm runs after the term's records have expired. If a majority votes, each standby has had its turn,
 // and the last term may be another server's.
-func (p *Proposer) reviewEndedTerm(now clock.Instant, v *volume) {
+func (p *Proposer) reevaluateEndedTerm(now clock.Instant, v *volume) {
 	if !p.hasVotingMajority(v.cell) {
 		p.scheduleEndedTermReview(now, v)
 		return
@@ -40,7 +40,7 @@ func (p *Proposer) reviewEndedTerm(now clock.Instant, v *volume) {
 }
 
 // handleFinishedRelease forgets a released term if a standby can win at once, because no member reports the next term.
-// A server that has failed and competes again keeps the token until reviewEndedTerm, at the cost of its rank.
+// A server that has failed and competes again keeps the token until reevaluateEndedTerm, at the cost of its rank.
 func (p *Proposer) handleFinishedRelease(v *volume) {
 	term := v.endedTerm
 	if term != nil && term.reason == EndReleased && (v.claim == nil || !term.hasFailed) && p.hasVotingMajority(v.cell) {

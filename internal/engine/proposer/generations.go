@@ -231,8 +231,8 @@ func (v *volume) awaitsSurvey() bool {
 	return !v.cell.Quorum.HasMajority(surveyed) || surveyed|v.cell.FindSilentMembers() != v.cell.AllMembers()
 }
 
-// reviewSurvey is reviewWait for a forced claim.
-func (p *Proposer) reviewSurvey(now clock.Instant, v *volume) {
+// reevaluateSurvey is reevaluateWait for a forced claim.
+func (p *Proposer) reevaluateSurvey(now clock.Instant, v *volume) {
 	r := v.claim.Replica
 	p.requester.send(v, ^(r.surveyed & v.promised))
 	p.timers.Set(&v.timer, max(r.forceAt, v.cell.computeReviewTime(now)))

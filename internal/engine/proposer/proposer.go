@@ -112,18 +112,18 @@ func New(config Config, now clock.Instant) *Proposer {
 	p.standbys = standbyChecker{sessions: p.sessions}
 	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions, cells: p.cells}
 
-	p.confirmer.voteLane = p.channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, p.confirmer.encodeVoteCheck)
-	p.requester.lanes[stateHolding] = p.requester.addLane(p.channel, stateHolding, channel.PriorityHigh, transport.ClassRenewal)
-	p.releaser.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, p.releaser.encode)
-	p.confirmer.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, encodeConfirmation)
-	p.requester.lanes[stateProposing] = p.requester.addLane(p.channel, stateProposing, channel.PriorityNormal, transport.ClassAcquisition)
-	p.standbys.lane = p.channel.AddLane(channel.PriorityNormal, transport.ClassAcquisition, p.standbys.encode)
-	p.releaser.reserveLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
-	p.releaser.withdrawalLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
-	p.requester.lanes[stateWaiting] = p.requester.addLane(p.channel, stateWaiting, channel.PriorityLow, transport.ClassAcquisition)
-	p.requester.deferredLane = p.requester.addLane(p.channel, stateProposing, channel.PriorityDeferred, transport.ClassAcquisition)
-	p.standbys.lane.IsExpiring = p.standbys.isWide
-	p.confirmer.lane.IsExpiring = func(uint32) bool { return true }
+	p.confirmer.voteQueue = p.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassRenewal, p.confirmer.encodeVoteCheck)
+	p.requester.sendQueues[stateHolding] = p.requester.addQueue(p.channel, stateHolding, channel.PriorityHigh, transport.ClassRenewal)
+	p.releaser.sendQueue = p.channel.AddSendQueue(channel.PriorityHigh, transport.ClassRenewal, p.releaser.encode)
+	p.confirmer.sendQueue = p.channel.AddSendQueue(channel.PriorityHigh, transport.ClassRenewal, encodeConfirmation)
+	p.requester.sendQueues[stateProposing] = p.requester.addQueue(p.channel, stateProposing, channel.PriorityNormal, transport.ClassAcquisition)
+	p.standbys.sendQueue = p.channel.AddSendQueue(channel.PriorityNormal, transport.ClassAcquisition, p.standbys.encode)
+	p.releaser.reserveQueue = p.channel.AddSendQueue(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
+	p.releaser.withdrawalQueue = p.channel.AddSendQueue(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
+	p.requester.sendQueues[stateWaiting] = p.requester.addQueue(p.channel, stateWaiting, channel.PriorityLow, transport.ClassAcquisition)
+	p.requester.deferredQueue = p.requester.addQueue(p.channel, stateProposing, channel.PriorityDeferred, transport.ClassAcquisition)
+	p.standbys.sendQueue.IsExpiring = p.standbys.isBroadcast
+	p.confirmer.sendQueue.IsExpiring = func(uint32) bool { return true }
 	p.KeepAlive(now)
 	return p
 }
@@ -203,7 +203,7 @@ func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 		v.accepted = v.cell.ConvertFormerSet(accepted)
 		v.standbyKnownTo = v.cell.ConvertFormerSet(standbyKnownTo)
 		if v.claim.Replica != nil {
-			v.cell.Mark(p.requester.deferredLane, v.ballot.Attached(), v.getHandle()) // G2: they may no longer know the generation.
+			v.cell.Mark(p.requester.deferredQueue, v.ballot.Attached(), v.getHandle()) // G2: they may no longer know the generation.
 		}
 	}
 	p.rebindVolumes(now, previous, changed)
@@ -269,7 +269,7 @@ func (p *Proposer) Receive(now clock.Instant, message *wire.Message) {
 		p.config.Endpoint.Counters.DroppedForbidden++
 		return
 	}
-	p.reviewKeepAlive(now)
+	p.reevaluateKeepAlive(now)
 	p.renewer.ExpireDue(now)
 	if message.Layer == wire.LayerLiveness {
 		p.failover.tracker.Receive(now, message)
@@ -280,9 +280,9 @@ func (p *Proposer) Receive(now clock.Instant, message *wire.Message) {
 
 // Advance runs the due timers and sends. It returns when it must be called again.
 func (p *Proposer) Advance(now clock.Instant) clock.Instant {
-	next := min(p.reviewKeepAlive(now), p.failover.advance(now))
+	next := min(p.reevaluateKeepAlive(now), p.failover.advance(now))
 	p.timers.RunDue(now, p.handleTimer)
-	p.endedTerms.RunDue(now, p.reviewEndedTerm)
+	p.endedTerms.RunDue(now, p.reevaluateEndedTerm)
 	p.releaser.timers.RunDue(now, p.releaser.handleTimer)
 	p.standbys.timers.RunDue(now, p.standbys.handleTimer)
 	next = min(next, p.renewer.Advance(now))

@@ -34,10 +34,10 @@ type releaser struct {
 	volumes  *volumeTable
 	sessions *session.Table
 	// The active members get a release before those in reserve (R12).
-	lane, reserveLane *channel.Lane
-	// withdrawalLane has the releases that only withdraw a prepare.
-	withdrawalLane *channel.Lane
-	timers         timer.Heap[*volume]
+	sendQueue, reserveQueue *channel.SendQueue
+	// withdrawalQueue has the releases that only withdraw a prepare.
+	withdrawalQueue *channel.SendQueue
+	timers          timer.Heap[*volume]
 	// onFinished is called when a volume no longer has a release.
 	onFinished   func(*volume)
 	releaseCount uint64
@@ -94,11 +94,11 @@ func (r *releaser) send(v *volume, members paxoslease.MemberSet) {
 	}
 	v.release.acknowledged &^= members
 	if v.release.isWithdrawal {
-		v.cell.Mark(r.withdrawalLane, members, v.getHandle())
+		v.cell.Mark(r.withdrawalQueue, members, v.getHandle())
 		return
 	}
-	v.cell.Mark(r.lane, members&v.cell.Active, v.getHandle())
-	v.cell.Mark(r.reserveLane, members&^v.cell.Active, v.getHandle())
+	v.cell.Mark(r.sendQueue, members&v.cell.Active, v.getHandle())
+	v.cell.Mark(r.reserveQueue, members&^v.cell.Active, v.getHandle())
 }
 
 // resend is send after a change of the cell or of a session. members get the full time to acknowledge again,

@@ -20,36 +20,36 @@ type requester struct {
 	renewer  *session.Renewer
 	releaser *releaser
 	counters *counterSource
-	// lanes is indexed by state.
-	lanes [stateHolding + 1]*channel.Lane
-	// deferredLane takes a ballot to the members in reserve, at the latest with the next heartbeat.
-	deferredLane *channel.Lane
+	// sendQueues is indexed by state.
+	sendQueues [stateHolding + 1]*channel.SendQueue
+	// deferredQueue takes a ballot to the members in reserve, at the latest with the next heartbeat.
+	deferredQueue *channel.SendQueue
 }
 
 // send makes members get the request of v, whether or not they have answered it before.
 func (r *requester) send(v *volume, members paxoslease.MemberSet) {
 	v.forgetAnswers(members)
-	v.cell.Mark(r.lanes[v.state], members, v.getHandle())
+	v.cell.Mark(r.sendQueues[v.state], members, v.getHandle())
 }
 
 // useReserves sends the ballot of v to all members without further delay.
 func (r *requester) useReserves(v *volume) {
-	v.cell.Mark(r.lanes[v.state], ^v.getActiveMembers(), v.getHandle())
+	v.cell.Mark(r.sendQueues[v.state], ^v.getActiveMembers(), v.getHandle())
 	v.needsReserves = true
 }
 
-// addLane creates a lane for the requests of laneState. A ballot that is still queued at its grant is sent all the same.
-func (r *requester) addLane(requests *channel.Channel, laneState state, priority channel.Priority, class transport.Class) *channel.Lane {
-	return requests.AddLane(priority, class, func(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+// addQueue creates a send queue for the requests of queueState. A ballot that is still queued at its grant is sent all the same.
+func (r *requester) addQueue(requests *channel.Channel, queueState state, priority channel.Priority, class transport.Class) *channel.SendQueue {
+	return requests.AddSendQueue(priority, class, func(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 		v := r.volumes.FindByHandle(handle)
-		if v != nil && v.hasRequestFor(now, laneState) {
+		if v != nil && v.hasRequestFor(now, queueState) {
 			r.appendRequest(now, v, session.FromPeer(peer), batch)
 		}
 	})
 }
 
-func (v *volume) hasRequestFor(now clock.Instant, laneState state) bool {
-	if laneState == stateWaiting {
+func (v *volume) hasRequestFor(now clock.Instant, queueState state) bool {
+	if queueState == stateWaiting {
 		return v.state == stateWaiting
 	}
 	if v.state == stateHolding && now >= v.claim.Deadline() && now < v.claim.Expiry() { // F7: a suspended term's generation may be outdated.

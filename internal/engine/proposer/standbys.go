@@ -34,8 +34,8 @@ type standbyCheck struct {
 	handle uint32
 	// nonce is 0 before the check begins.
 	nonce uint64
-	// isWide is set once all members ask all standbys. At first one asks the first, so that the order of S3 holds.
-	isWide bool
+	// isBroadcast is set once all members ask all standbys. At first one asks the first, so that the order of S3 holds.
+	isBroadcast bool
 	// fallback is a standby that has confirmed before the first one, or 0. It is selected at the next timer.
 	fallback wire.NodeID
 	// deniedBy holds the members that know no such standby.
@@ -81,7 +81,7 @@ func (c *standbyCheck) isFirstMemberLate(now clock.Instant) bool {
 // standbyChecker runs the standby checks.
 type standbyChecker struct {
 	sessions  *session.Table
-	lane      *channel.Lane
+	sendQueue *channel.SendQueue
 	checks    slab.Handles[standbyCheck]
 	timers    timer.Heap[*standbyCheck]
 	lastNonce uint64
@@ -106,10 +106,10 @@ func (s *standbyChecker) begin(now clock.Instant, c *standbyCheck) {
 func (s *standbyChecker) sendRequests(c *standbyCheck) {
 	cell := c.volume.cell
 	members := cell.Active & -cell.Active
-	if c.isWide {
+	if c.isBroadcast {
 		members = ^c.deniedBy
 	}
-	cell.Mark(s.lane, members, c.handle)
+	cell.Mark(s.sendQueue, members, c.handle)
 }
 
 // adoptConfigurations repeats the running checks of the changed cells, whose members have new indexes. The timeouts stay.
@@ -123,16 +123,16 @@ func (s *standbyChecker) adoptConfigurations(changed map[*session.Cell]bool) {
 }
 
 func (s *standbyChecker) widen(c *standbyCheck) {
-	if !c.isWide {
-		c.isWide = true
+	if !c.isBroadcast {
+		c.isBroadcast = true
 		s.sendRequests(c)
 	}
 }
 
-// isWide implements channel.Lane.IsExpiring for a check's handle. The first member has used a third of its timeout.
-func (s *standbyChecker) isWide(handle uint32) bool {
+// isBroadcast implements channel.SendQueue.IsExpiring for a check's handle. The first member has used a third of its timeout.
+func (s *standbyChecker) isBroadcast(handle uint32) bool {
 	c := s.checks.Find(handle)
-	return c != nil && c.isWide
+	return c != nil && c.isBroadcast
 }
 
 // encode implements channel.Encoder for a check's handle.
@@ -143,7 +143,7 @@ func (s *standbyChecker) encode(now clock.Instant, _ *channel.Peer, handle uint3
 	}
 	c.sentAt = cmp.Or(c.sentAt, now)
 	batch.Append(&wire.Entry{
-		Kind: wire.KindCheckStandby, Flags: wire.FlagAll.If(c.isWide), Key: c.volume.key, Handle: handle, Counter: c.nonce, Data: []byte(c.server),
+		Kind: wire.KindCheckStandby, Flags: wire.FlagAll.If(c.isBroadcast), Key: c.volume.key, Handle: handle, Counter: c.nonce, Data: []byte(c.server),
 	})
 }
 
@@ -187,7 +187,7 @@ func (s *standbyChecker) handleTimer(now clock.Instant, c *standbyCheck) {
 		}
 		s.timers.Set(&c.timer, min(c.computeTimeout(), now.Add(timing.RepeatInterval)))
 		// The other members, and a standby that lacks the same member, need all of the remaining time.
-		if !c.isWide && c.sentAt != 0 {
+		if !c.isBroadcast && c.sentAt != 0 {
 			s.timers.SetNoLaterThan(&c.timer, c.volume.cell.computeReviewTime(c.sentAt))
 		}
 	}

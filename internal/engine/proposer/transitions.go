@@ -51,7 +51,7 @@ func (p *Proposer) becomeProposing(now clock.Instant, v *volume) {
 	v.ballot.IsMonitored = v.claim.KeepAliveTimeout > 0
 	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, p.usesShortFirstGrant(v))
 	p.requester.send(v, v.getActiveMembers()|v.promised)
-	v.cell.Mark(p.requester.deferredLane, ^v.getActiveMembers()&^v.promised, v.getHandle())
+	v.cell.Mark(p.requester.deferredQueue, ^v.getActiveMembers()&^v.promised, v.getHandle())
 	p.scheduleAttemptReview(now, v)
 }
 
@@ -93,7 +93,7 @@ func (p *Proposer) becomeHolding(now clock.Instant, v *volume) {
 // handleBlockedTerm handles another owner's record at a member. That member may have missed a release, which the
 // members that have accepted the term can report (S6).
 func (p *Proposer) handleBlockedTerm(now clock.Instant, v *volume) {
-	p.renewer.Outlast(&v.ballot, v.blockedUntil)
+	p.renewer.RenewIfBlocked(&v.ballot, v.blockedUntil)
 	if v.blockedUntil.Sub(now) > timing.UrgentTimeLeft { // The term outlasts a shorter record.
 		p.requester.send(v, v.ballot.Attached())
 	}
@@ -192,9 +192,9 @@ func (p *Proposer) checkTerm(now clock.Instant, v *volume) {
 	}
 }
 
-// reviewKeepAlive stops or resumes all renewals and candidacies, as the server's keep-alive requires. It
+// reevaluateKeepAlive stops or resumes all renewals and candidacies, as the server's keep-alive requires. It
 // returns when it must be called again.
-func (p *Proposer) reviewKeepAlive(now clock.Instant) clock.Instant {
+func (p *Proposer) reevaluateKeepAlive(now clock.Instant) clock.Instant {
 	if p.config.KeepAliveTimeout <= 0 {
 		return clock.Never
 	}
@@ -229,20 +229,20 @@ func (p *Proposer) handleTimer(now clock.Instant, handle uint32) {
 		v.demotedUntil = 0
 		p.freeVolumeIfUnused(v)
 	case stateWaiting:
-		p.reviewWait(now, v)
+		p.reevaluateWait(now, v)
 	case stateProposing:
-		p.reviewAttempt(now, v)
+		p.reevaluateAttempt(now, v)
 	default:
 		p.checkTerm(now, v)
 		p.continuePublication(now, v)
 	}
 }
 
-// reviewWait asks the members that have not promised again, which forwards the releases that they may have missed (S6).
-func (p *Proposer) reviewWait(now clock.Instant, v *volume) {
+// reevaluateWait asks the members that have not promised again, which forwards the releases that they may have missed (S6).
+func (p *Proposer) reevaluateWait(now clock.Instant, v *volume) {
 	switch {
 	case v.isForced():
-		p.reviewSurvey(now, v)
+		p.reevaluateSurvey(now, v)
 		return
 	case !v.claim.Try:
 	case now < v.claim.tryUntil:
@@ -259,8 +259,8 @@ func (p *Proposer) reviewWait(now clock.Instant, v *volume) {
 	}
 }
 
-// reviewAttempt gives up if a majority is impossible or silent. Time in the send queue is no failure (S5).
-func (p *Proposer) reviewAttempt(now clock.Instant, v *volume) {
+// reevaluateAttempt gives up if a majority is impossible or silent. Time in the send queue is no failure (S5).
+func (p *Proposer) reevaluateAttempt(now clock.Instant, v *volume) {
 	absent := v.findAbsentMembers()
 	p.renewer.UpdateFirstGrant(now, &v.ballot)
 	if now >= v.giveUpAt || v.ballot.IsExhausted(now) || v.cell.Quorum.IsBlockedBy(v.outbid|absent) {

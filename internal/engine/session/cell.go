@@ -40,18 +40,18 @@ type Cell struct {
 	groupCount int
 	// renewedAt is when a round or a burst of attempts last began.
 	renewedAt clock.Instant
-	// cohorts holds the groups that attempts join, with the contested ones last. Each may be nil.
-	cohorts [2]*Group
-	// collectors holds the groups to which terms may move, oldest first.
-	collectors []*Group
+	// initialGroups holds the groups that attempts join, with the contested ones last. Each may be nil.
+	initialGroups [2]*Group
+	// mergedGroups holds the groups to which terms may move, oldest first.
+	mergedGroups []*Group
 }
 
 // MayPredateEpoch reports whether a request that left at sentAt may have named an earlier configuration. Its refusal
 // then says nothing about the current one.
 func (c *Cell) MayPredateEpoch(sentAt clock.Instant) bool { return sentAt <= c.changedAt }
 
-func (c *Cell) isLatestCollector(g *Group) bool {
-	return len(c.collectors) > 0 && c.collectors[len(c.collectors)-1] == g
+func (c *Cell) isLatestMergedGroup(g *Group) bool {
+	return len(c.mergedGroups) > 0 && c.mergedGroups[len(c.mergedGroups)-1] == g
 }
 
 // FindMember returns the index of s in the cell, or -1.
@@ -142,11 +142,11 @@ func (c *Cell) selectActive() paxoslease.MemberSet {
 	return active
 }
 
-// Mark makes handle pending in lane for members.
-func (c *Cell) Mark(lane *channel.Lane, members paxoslease.MemberSet, handle uint32) {
+// Mark makes handle pending in sendQueue for members.
+func (c *Cell) Mark(sendQueue *channel.SendQueue, members paxoslease.MemberSet, handle uint32) {
 	for member, s := range c.Members {
 		if members.Has(member) {
-			lane.Mark(s.Peer, handle)
+			sendQueue.Mark(s.Peer, handle)
 		}
 	}
 }

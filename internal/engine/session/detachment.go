@@ -26,7 +26,7 @@ type detachment struct {
 // Detach ends the renewal of one term, which keeps its deadline and is not released. A large group is renewed as before.
 func (r *Renewer) Detach(b *Ballot) {
 	g := b.group
-	if g == nil || g.hasOrphan || len(g.ballots) <= maxMovedGroupSize {
+	if g == nil || g.hasUnreleasedRecord || len(g.ballots) <= maxMovedGroupSize {
 		r.StopRenewal(b)
 		return
 	}
@@ -35,7 +35,7 @@ func (r *Renewer) Detach(b *Ballot) {
 	if count := len(g.detachments); count > 0 && g.detachments[count-1].deadline == d.deadline {
 		d.targetID = g.detachments[count-1].targetID
 	} else {
-		d.targetID = r.drawGroupID(collectorIDOffset)
+		d.targetID = r.drawGroupID(mergedGroupIDOffset)
 	}
 	b.detachment, b.groupID = d, d.targetID
 	g.detachments = append(g.detachments, d)
@@ -77,9 +77,9 @@ func (d *detachment) computeDuration(now clock.Instant, durations paxoslease.Dur
 	return min(durations.Lease, max(d.deadline.Sub(now), min(durations.RenewInterval, timing.ExtensionSlack)))
 }
 
-// reviewDetachments retires g if its next renewal may extend the record of a stopped term beyond R7. Like a release, a
+// reevaluateDetachments retires g if its next renewal may extend the record of a stopped term beyond R7. Like a release, a
 // request that only waits in a queue, or for a silent minority, is no reason to move terms.
-func (r *Renewer) reviewDetachments(now clock.Instant, g *Group) {
+func (r *Renewer) reevaluateDetachments(now clock.Instant, g *Group) {
 	g.detachments = slices.DeleteFunc(g.detachments, func(d *detachment) bool {
 		durations := r.table.Durations()
 		isLate := now.Add(durations.ComputeRenewal(g.earliestDeadline.Sub(now))) > d.deadline.Add(durations.ComputeRenewal(0))

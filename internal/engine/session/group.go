@@ -68,9 +68,9 @@ func (b *Ballot) ComputeOldSetSupport(members paxoslease.MemberSet) clock.Instan
 	return b.group.support.ComputeDeadline(b.group.cell.Quorum.SelectOldSet(), b.Attached()&members)
 }
 
-// Group is a set of ballots in one cell that one entry per member renews (R10). A cohort begins with the
+// Group is a set of ballots in one cell that one entry per member renews (R10). An initial group begins with the
 // attempts of about the same time, and takes no more after its first renewal, because they would gain its
-// expiry (R7). A collector takes the terms of groups that are small, or that must no longer be renewed.
+// expiry (R7). A merged group takes the terms of groups that are small, or that must no longer be renewed.
 type Group struct {
 	id                                        paxoslease.GroupID
 	handle                                    uint32
@@ -87,17 +87,17 @@ type Group struct {
 	earliestDeadline clock.Instant
 	// requestedExpiry is the latest expiry that the renewal of a single term has requested. A term that joins gains it (R7).
 	requestedExpiry clock.Instant
-	// initialDeadline is the deadline that the first term of a collector had when it joined.
+	// initialDeadline is the deadline that the first term of a merged group had when it joined.
 	initialDeadline clock.Instant
 
-	// firstGrant is D for the proposes of a cohort, as of firstGrantAt.
+	// firstGrant is D for the proposes of an initial group, as of firstGrantAt.
 	firstGrant   time.Duration
 	firstGrantAt clock.Instant
 	createdAt    clock.Instant
 	isContested  bool
-	// hasOrphan is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
-	hasOrphan bool
-	isChanged bool
+	// hasUnreleasedRecord is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
+	hasUnreleasedRecord bool
+	isChanged           bool
 	// detachments holds those that some member may not have acknowledged. hadDetachment stays set, because a resumed term
 	// may have a record in the group for good.
 	detachments   []*detachment
@@ -106,7 +106,7 @@ type Group struct {
 	refusedAt paxoslease.MemberSet
 	round     round
 
-	stepTimer, expiryTimer timer.Timer[*Group]
+	earlyRenewalTimer, expiryTimer timer.Timer[*Group]
 }
 
 // round is the latest renewal of a group.
@@ -118,19 +118,19 @@ type round struct {
 	answered      paxoslease.MemberSet
 	// answeredAt is the arrival of the latest answer.
 	answeredAt clock.Instant
-	// isSettled tells that the round gave every term the full lease duration, so the next tick is soon enough.
-	isSettled bool
+	// isFullyExtended tells that the round gave every term the full lease duration, so the next tick is soon enough.
+	isFullyExtended bool
 	// releasedCount counts the terms that have been released since the start.
 	releasedCount int
-	// isHastened asks for the next round at once.
-	isHastened bool
+	// isExpedited asks for the next round at once.
+	isExpedited bool
 }
 
 // Retire makes the terms of g move to another group before their next renewal, so that its other records expire.
-func (g *Group) Retire() { g.hasOrphan = true }
+func (g *Group) Retire() { g.hasUnreleasedRecord = true }
 
-// isNewCohort reports whether the members have had only proposes for g.
-func (g *Group) isNewCohort() bool { return g.id < collectorIDOffset && g.round.count == 0 }
+// isNewInitialGroup reports whether the members have had only proposes for g.
+func (g *Group) isNewInitialGroup() bool { return g.id < mergedGroupIDOffset && g.round.count == 0 }
 
 func (g *Group) hasAttempt() bool { return g.termCount < len(g.ballots) }
 
@@ -354,8 +354,8 @@ func (g *Group) isIncompleteAt(members paxoslease.MemberSet) bool {
 // computeDuration returns D for a renewal. R7 applies to the ballot with the least time left.
 func (g *Group) computeDuration(now clock.Instant, durations paxoslease.Durations) time.Duration {
 	deadline := g.earliestDeadline
-	if g.hasOrphan || len(g.detachments) > 0 {
-		deadline = min(deadline, g.round.startDeadline) // The orphan has gained nothing from this round.
+	if g.hasUnreleasedRecord || len(g.detachments) > 0 {
+		deadline = min(deadline, g.round.startDeadline) // The unreleased record has gained nothing from this round.
 	}
 	return durations.ComputeRenewal(max(0, deadline.Sub(now)))
 }

@@ -13,7 +13,7 @@ const minGroupReleaseSize = 4
 
 // groupReleaser sends the releases of whole groups. They only save time: each term is also released by itself.
 type groupReleaser struct {
-	lane *channel.Lane
+	sendQueue *channel.SendQueue
 	// groups is indexed by handle. Its elements are of no use after expiry.
 	groups []paxoslease.GroupID
 	expiry clock.Instant
@@ -24,7 +24,7 @@ func (r *groupReleaser) begin(now clock.Instant, g *Group) {
 		r.groups = nil
 		r.expiry = now.Add(timing.MaxBacklogWait)
 	}
-	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.groups)))
+	g.cell.Mark(r.sendQueue, g.cell.AllMembers(), uint32(len(r.groups)))
 	r.groups = append(r.groups, g.id)
 }
 

@@ -97,7 +97,7 @@ func (t *Table) ProbeAcceptors(now clock.Instant) {
 func (t *Table) retryTimedOutPeers() {
 	t.VisitUsedMembers(func(peer *channel.Peer) {
 		if peer.HasTimedOut() {
-			t.config.Channel.HastenProbe(peer)
+			t.config.Channel.ExpediteProbe(peer)
 		}
 	})
 }

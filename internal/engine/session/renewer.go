@@ -16,8 +16,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/timer"
 )
 
-// collectorIDOffset puts the IDs of collectors above those of cohorts, because a term only moves to a higher ID.
-const collectorIDOffset = 1 << 41
+// mergedGroupIDOffset puts the IDs of merged groups above those of initial groups, because a term only moves to a higher ID.
+const mergedGroupIDOffset = 1 << 41
 
 // RenewerConfig describes a Renewer. Its functions get a Ballot's Handle.
 type RenewerConfig struct {
@@ -51,22 +51,22 @@ type Renewer struct {
 	config           RenewerConfig
 	table            *Table
 	liveness         *liveness.Tracker
-	// The renewals of a tick have reserved slots. The steps in between keep new attempts out of the window, unless
+	// The renewals of a tick have reserved slots. The early renewals in between keep new attempts out of the window, unless
 	// they can wait for another datagram to the same member.
-	tickLane, stepLane, deferredLane *channel.Lane
-	groups                           slab.Handles[Group]
-	lastID                           paxoslease.GroupID
-	releases                         groupReleaser
-	// renewedAt is the time of the last tick or step.
+	tickQueue, earlyQueue, deferredQueue *channel.SendQueue
+	groups                               slab.Handles[Group]
+	lastID                               paxoslease.GroupID
+	releases                             groupReleaser
+	// renewedAt is the time of the last tick or early renewal.
 	renewedAt clock.Instant
 	// mergedUntil is the end of the time that the merges so far have used. See mergeTimePerTerm.
 	mergedUntil clock.Instant
 	// answered holds, with fast failover, the groups whose rounds a majority has just answered.
 	answered []*Group
 	// changed holds the groups whose timers Advance must set.
-	changed         []*Group
-	steps, expiries timer.Heap[*Group]
-	suspendedCount  int
+	changed                 []*Group
+	earlyRenewals, expiries timer.Heap[*Group]
+	suspendedCount          int
 	// nextSuspensionAt is no later than the start of any suspension.
 	nextSuspensionAt clock.Instant
 	// coverageRequest counts the calls of RestoreCoverage.
@@ -76,13 +76,13 @@ type Renewer struct {
 // NewRenewer returns a Renewer that uses the sessions and the channel of table.
 func NewRenewer(table *Table, config RenewerConfig) *Renewer {
 	r := &Renewer{config: config, table: table, liveness: table.config.Liveness, nextSuspensionAt: clock.Never}
-	r.tickLane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.encodeRenewal)
-	r.releases.lane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.releases.encode)
-	r.stepLane = table.config.Channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, r.encodeRenewal)
-	r.deferredLane = table.config.Channel.AddLane(channel.PriorityDeferred, transport.ClassAcquisition, r.encodeRenewal)
-	r.tickLane.IsOptional = r.hasTimeLeft
-	r.stepLane.IsOptional = r.hasTimeLeft
-	r.deferredLane.IsOptional = r.hasTimeLeft
+	r.tickQueue = table.config.Channel.AddSendQueue(channel.PriorityHeartbeat, transport.ClassRenewal, r.encodeRenewal)
+	r.releases.sendQueue = table.config.Channel.AddSendQueue(channel.PriorityHeartbeat, transport.ClassRenewal, r.releases.encode)
+	r.earlyQueue = table.config.Channel.AddSendQueue(channel.PriorityUrgent, transport.ClassRenewal, r.encodeRenewal)
+	r.deferredQueue = table.config.Channel.AddSendQueue(channel.PriorityDeferred, transport.ClassAcquisition, r.encodeRenewal)
+	r.tickQueue.IsOptional = r.hasTimeLeft
+	r.earlyQueue.IsOptional = r.hasTimeLeft
+	r.deferredQueue.IsOptional = r.hasTimeLeft
 	return r
 }
 
@@ -94,7 +94,7 @@ func (r *Renewer) drawGroupID(offset paxoslease.GroupID) paxoslease.GroupID {
 func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
 	g := &Group{id: r.drawGroupID(idOffset), cell: c, renewer: r, earliestDeadline: clock.Never}
 	g.handle = r.groups.Add(g)
-	g.stepTimer.Value = g
+	g.earlyRenewalTimer.Value = g
 	g.expiryTimer.Value = g
 	c.groupCount++
 	return g
@@ -102,35 +102,35 @@ func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
 
 // takesBallots reports whether g, which may be nil, has room and will be renewed.
 func (g *Group) takesBallots() bool {
-	return g != nil && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasOrphan
+	return g != nil && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasUnreleasedRecord
 }
 
-// takesAttempts closes a cohort early enough for its attempts to be decided before its first step.
+// takesAttempts closes an initial group early enough for its attempts to be decided before its first early renewal.
 func (g *Group) takesAttempts(now clock.Instant) bool {
 	return g.takesBallots() && g.round.count == 0 && now.Sub(g.createdAt) < g.firstGrant/8
 }
 
-// BeginAttempt puts a new ballot into a cohort of c.
+// BeginAttempt puts a new ballot into an initial group of c.
 func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isContested bool) {
-	// The cell's steps share the datagrams of the propose. One at the start of a burst would only split its cohort.
-	if r.steps.FindNext() == clock.Never {
+	// The cell's early renewals share the datagrams of the propose. One at the start of a burst would only split its initial group.
+	if r.earlyRenewals.FindNext() == clock.Never {
 		c.renewedAt = now
 	} else if now.Sub(c.renewedAt) >= timing.UrgentTimeLeft/8 {
 		c.renewedAt = now
-		r.renewGroups(now, r.stepLane, func(g *Group) bool { return g.cell == c && !g.round.isSettled })
+		r.renewGroups(now, r.earlyQueue, func(g *Group) bool { return g.cell == c && !g.round.isFullyExtended })
 	}
-	cohort := &c.cohorts[0]
+	initialGroup := &c.initialGroups[0]
 	if isContested {
-		cohort = &c.cohorts[1]
+		initialGroup = &c.initialGroups[1]
 	}
-	if !(*cohort).takesAttempts(now) {
-		*cohort = r.addGroup(c, 0)
-		(*cohort).isContested = isContested
-		(*cohort).createdAt = now
+	if !(*initialGroup).takesAttempts(now) {
+		*initialGroup = r.addGroup(c, 0)
+		(*initialGroup).isContested = isContested
+		(*initialGroup).createdAt = now
 	}
 	b.deadline = nil
 	b.proposedAt = 0
-	(*cohort).add(b)
+	(*initialGroup).add(b)
 	r.UpdateFirstGrant(now, b)
 }
 
@@ -189,12 +189,12 @@ func (r *Renewer) BeginTerm(now clock.Instant, b *Ballot, deadline *Deadline) {
 	}
 	// A grant that came late is evidence of a bad path, and leaves no time to share a datagram.
 	if deadline.Get().Sub(now) < min(g.firstGrant, timing.UrgentTimeLeft/2)*3/4 {
-		g.round.isHastened = true
+		g.round.isExpedited = true
 	}
 	g.countTerm(b)
 	// A contested first grant is short only so that a failed attempt blocks nobody for long.
 	if g.isContested && !g.hasAttempt() && !r.table.IsLoaded(now) {
-		g.round.isHastened = true
+		g.round.isExpedited = true
 	}
 	r.observeTerm(g)
 	r.scheduleSuspension(b)
@@ -221,8 +221,8 @@ func (r *Renewer) Release(now clock.Instant, b *Ballot) {
 	}
 	r.Leave(b)
 	g.round.releasedCount++
-	// R6: a record that is attached to a group without orphans or detachments belongs to a ballot that has ended.
-	if len(g.ballots) == 0 && !g.hasOrphan && !g.hadDetachment && g.round.releasedCount >= minGroupReleaseSize {
+	// R6: a record that is attached to a group without unreleased records or detachments belongs to a ballot that has ended.
+	if len(g.ballots) == 0 && !g.hasUnreleasedRecord && !g.hadDetachment && g.round.releasedCount >= minGroupReleaseSize {
 		r.releases.begin(now, g)
 	}
 }
@@ -233,11 +233,11 @@ func (r *Renewer) Leave(b *Ballot) {
 	if g == nil {
 		return
 	}
-	g.hasOrphan = g.hasOrphan || b.deadline == nil
+	g.hasUnreleasedRecord = g.hasUnreleasedRecord || b.deadline == nil
 	g.remove(b)
 	r.markChanged(g)
 	if len(g.ballots) == 0 {
-		r.steps.Stop(&g.stepTimer)
+		r.earlyRenewals.Stop(&g.earlyRenewalTimer)
 		r.expiries.Stop(&g.expiryTimer)
 		r.groups.Remove(g.handle)
 		g.cell.groupCount--
@@ -248,24 +248,26 @@ func (r *Renewer) Leave(b *Ballot) {
 // group move to another one, so that its records expire. That is free if they stop too; otherwise use Detach.
 func (r *Renewer) StopRenewal(b *Ballot) {
 	if b.group != nil {
-		b.group.hasOrphan = true
+		b.group.hasUnreleasedRecord = true
 		r.Leave(b)
 	}
 }
 
 // RestartRenewal renews a term again after StopRenewal or Detach.
-func (r *Renewer) RestartRenewal(now clock.Instant, b *Ballot, c *Cell) { r.collect(now, b, c, false) }
+func (r *Renewer) RestartRenewal(now clock.Instant, b *Ballot, c *Cell) {
+	r.mergeTerm(now, b, c, false)
+}
 
-// findOrAddCollector returns a collector for a term without a group (R7). The terms of a new collector have nearly equal
-// deadlines, because the records of one that ends would gain the others' time left. Only a settled term may gain the
-// expiry of a collector that has been renewed.
-func (r *Renewer) findOrAddCollector(now clock.Instant, b *Ballot, c *Cell, isSettled bool) *Group {
+// findOrAddMergedGroup returns a merged group for a term without a group (R7). The terms of a new merged group have nearly equal
+// deadlines, because the records of one that ends would gain the others' time left. Only a fully extended term may gain the
+// expiry of a merged group that has been renewed.
+func (r *Renewer) findOrAddMergedGroup(now clock.Instant, b *Ballot, c *Cell, isFullyExtended bool) *Group {
 	deadline := b.deadline.Get()
 	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(deadline.Sub(now)))
 	// A late reply to an earlier round can settle a group whose terms have too little time left for a full lease.
-	isSettled = isSettled && maxExpiry == now.Add(r.table.Durations().Lease)
-	for _, g := range slices.Backward(c.collectors) {
-		hasSimilarTerms := isSettled && g.round.isSettled
+	isFullyExtended = isFullyExtended && maxExpiry == now.Add(r.table.Durations().Lease)
+	for _, g := range slices.Backward(c.mergedGroups) {
+		hasSimilarTerms := isFullyExtended && g.round.isFullyExtended
 		if g.round.count == 0 {
 			hasSimilarTerms = deadline.Sub(g.initialDeadline).Abs() <= timing.ExtensionSlack
 		}
@@ -273,27 +275,27 @@ func (r *Renewer) findOrAddCollector(now clock.Instant, b *Ballot, c *Cell, isSe
 			return g
 		}
 	}
-	g := r.addGroup(c, collectorIDOffset)
+	g := r.addGroup(c, mergedGroupIDOffset)
 	g.initialDeadline = deadline
 	g.round = round{startedAt: now, startDeadline: clock.Never}
-	c.collectors = append(slices.DeleteFunc(c.collectors, func(g *Group) bool { return g.round.count > 0 || !g.takesBallots() }), g)
+	c.mergedGroups = append(slices.DeleteFunc(c.mergedGroups, func(g *Group) bool { return g.round.count > 0 || !g.takesBallots() }), g)
 	return g
 }
 
-// moveTerm takes a term from its group to a collector.
-func (r *Renewer) moveTerm(now clock.Instant, b *Ballot, isSettled bool) {
+// moveTerm takes a term from its group to a merged group.
+func (r *Renewer) moveTerm(now clock.Instant, b *Ballot, isFullyExtended bool) {
 	c, former := b.group.cell, b.captureSupport()
 	r.Leave(b)
-	r.collect(now, b, c, isSettled)
+	r.mergeTerm(now, b, c, isFullyExtended)
 	if r.liveness.IsEnabled() {
 		former.roundCount = b.group.round.count
 		b.formerSupport = new(former)
 	}
 }
 
-// collect puts a term without a group into a collector.
-func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
-	g := r.findOrAddCollector(now, b, c, isSettled)
+// mergeTerm puts a term without a group into a merged group.
+func (r *Renewer) mergeTerm(now clock.Instant, b *Ballot, c *Cell, isFullyExtended bool) {
+	g := r.findOrAddMergedGroup(now, b, c, isFullyExtended)
 	if g.round.count == 0 {
 		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}
@@ -314,7 +316,7 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 		return
 	}
 	request.Group = g.id
-	if b.deadline == nil || g.isNewCohort() {
+	if b.deadline == nil || g.isNewInitialGroup() {
 		request.Kind = wire.KindPropose
 		b.proposedAt = cmp.Or(b.proposedAt, now)
 		request.Duration = b.computeProposeDuration(now)
@@ -348,11 +350,11 @@ func (r *Renewer) ObserveRefusal(b *Ballot, member int) {
 	}
 }
 
-// Outlast renews the group of a new term at once if another owner's record, which ends at blockedUntil, leaves
+// RenewIfBlocked renews the group of a new term at once if another owner's record, which ends at blockedUntil, leaves
 // it less than half a first grant in which it could use that member (S7).
-func (r *Renewer) Outlast(b *Ballot, blockedUntil clock.Instant) {
+func (r *Renewer) RenewIfBlocked(b *Ballot, blockedUntil clock.Instant) {
 	if g := b.group; g != nil && g.round.count == 0 && b.deadline.Get().Sub(blockedUntil) < g.firstGrant/2 {
-		g.round.isHastened = true
+		g.round.isExpedited = true
 		r.markChanged(g)
 	}
 }
@@ -365,7 +367,7 @@ func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxo
 		g.forgetMembers(members)
 		g.round.answered &^= members
 		r.markIfSuspended(g)
-		r.sendRound(now, g, r.stepLane, members)
+		r.sendRound(now, g, r.earlyQueue, members)
 	}
 }
 
@@ -377,7 +379,7 @@ func (r *Renewer) AdoptConfigurations(now clock.Instant, changed map[*Cell]bool)
 			g.adoptConfiguration()
 			g.round.answered = 0
 			r.markIfSuspended(g)
-			r.sendRound(now, g, r.stepLane, g.cell.AllMembers())
+			r.sendRound(now, g, r.earlyQueue, g.cell.AllMembers())
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// maxMergedSize bounds the groups that are merged into a collector. That costs one entry per term, so it
+// maxMergedSize bounds the groups that are merged. That costs one entry per term, so it
 // waits until the group's own renewals have cost as much.
 const maxMergedSize = maxGroupSize / 4
 
@@ -31,7 +31,7 @@ func (r *Renewer) ExpireDue(now clock.Instant) {
 		r.checkTerms(now, g)
 		// R7: the releases may not arrive, and the records must not gain the time left of the group's other terms.
 		if g.termCount < termCount && g.cell.Quorum.IsBlockedBy(g.cell.FindSilentMembers()) {
-			g.hasOrphan = true
+			g.hasUnreleasedRecord = true
 			r.reorganize(now, g)
 		}
 		g.updateEarliestDeadline(now + 1)
@@ -57,7 +57,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 	if g != nil && g.needsCheck() {
 		r.checkTerms(now, g)
 	}
-	if g != nil && g == b.group && (g.hasOrphan || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
+	if g != nil && g == b.group && (g.hasUnreleasedRecord || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
 		r.moveTerm(now, b, false)
 	}
 }
@@ -70,26 +70,26 @@ func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
 	}
 }
 
-// Advance renews all groups on a tick. In between it renews those that are not settled, all together, when the
+// Advance renews all groups on a tick. In between it renews those that are not fully extended, all together, when the
 // first has used a quarter of its time left (S7). It returns when it must be called again.
 func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 	r.ExpireDue(now)
-	r.reviewChangedGroups(now)
+	r.reevaluateChangedGroups(now)
 	r.scheduleChanged(now)
 	r.mergeAnsweredGroups(now)
 	if r.table.Tick(now) {
 		r.renewedAt = now
-		r.renewGroups(now, r.tickLane, func(*Group) bool { return true })
-	} else if r.steps.FindNext() <= now {
+		r.renewGroups(now, r.tickQueue, func(*Group) bool { return true })
+	} else if r.earlyRenewals.FindNext() <= now {
 		r.renewedAt = now
-		r.renewGroups(now, r.stepLane, func(g *Group) bool { return !g.round.isSettled })
+		r.renewGroups(now, r.earlyQueue, func(g *Group) bool { return !g.round.isFullyExtended })
 	}
-	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext(), r.nextSuspensionAt)
+	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.earlyRenewals.FindNext(), r.expiries.FindNext(), r.nextSuspensionAt)
 }
 
-func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected func(*Group) bool) {
-	due, _ := r.steps.PopDue(now)
-	// A cohort with undecided attempts waits for its own step, because its terms would have to move.
+func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, isSelected func(*Group) bool) {
+	due, _ := r.earlyRenewals.PopDue(now)
+	// An initial group with undecided attempts waits for its own early renewal, because its terms would have to move.
 	isDue := func(g *Group) bool { return g.termCount > 0 && (g == due || (isSelected(g) && !g.hasAttempt())) }
 	for g := range r.groups.All {
 		if isDue(g) {
@@ -99,15 +99,15 @@ func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected 
 	for g := range r.groups.All {
 		if isDue(g) {
 			members := g.cell.AllMembers()
-			if lane == r.stepLane && g.isRampingAtActiveMembers() {
+			if sendQueue == r.earlyQueue && g.isRampingAtActiveMembers() {
 				members = g.cell.Active | g.findExpiringMembers(r.table.FindNextTick().Add(timing.ExtensionSlack))
 			}
-			isUrgent := lane == r.tickLane || g == due || g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft
+			isUrgent := sendQueue == r.tickQueue || g == due || g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft
 			r.beginRound(now, g)
 			if isUrgent {
-				r.sendRound(now, g, lane, members)
+				r.sendRound(now, g, sendQueue, members)
 			} else {
-				g.cell.Mark(r.deferredLane, members, g.handle)
+				g.cell.Mark(r.deferredQueue, members, g.handle)
 			}
 		}
 	}
@@ -116,8 +116,8 @@ func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected 
 
 // sendRound makes members get the renewal of g. A term with little time left does not wait for their
 // answers to learn that they lack it.
-func (r *Renewer) sendRound(now clock.Instant, g *Group, lane *channel.Lane, members paxoslease.MemberSet) {
-	g.cell.Mark(lane, members, g.handle)
+func (r *Renewer) sendRound(now clock.Instant, g *Group, sendQueue *channel.SendQueue, members paxoslease.MemberSet) {
+	g.cell.Mark(sendQueue, members, g.handle)
 	for member := range g.cell.Members {
 		if members.Has(member) && g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft {
 			r.repair(g, member)
@@ -130,20 +130,20 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	if g.needsCheck() {
 		r.checkTerms(now, g)
 	}
-	r.reviewDetachments(now, g)
+	r.reevaluateDetachments(now, g)
 	if r.mustKeepTerms(now, g) {
 		return
 	}
 	shouldMerge := !r.liveness.IsEnabled() && r.admitMerge(now, g)
 	// R7: the records of an undecided attempt must not gain the expiry of a renewal.
-	if !shouldMerge && !g.hasAttempt() && !g.hasOrphan {
+	if !shouldMerge && !g.hasAttempt() && !g.hasUnreleasedRecord {
 		return
 	}
 	r.Counters.GroupsMoved++
-	g.hasOrphan = true
+	g.hasUnreleasedRecord = true
 	for _, b := range slices.Backward(g.ballots) {
 		if b.deadline != nil {
-			r.moveTerm(now, b, g.round.isSettled)
+			r.moveTerm(now, b, g.round.isFullyExtended)
 		}
 	}
 }
@@ -155,8 +155,8 @@ func (r *Renewer) mayMerge(now clock.Instant) bool {
 
 // admitMerge reports whether g is to be merged now, and then charges its terms to mergedUntil.
 func (r *Renewer) admitMerge(now clock.Instant, g *Group) bool {
-	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
-	isAdmitted := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && r.mayMerge(now) &&
+	isSmall := g.round.isFullyExtended && g.termCount <= min(g.round.count, maxMergedSize)
+	isAdmitted := isSmall && !g.cell.isLatestMergedGroup(g) && g.cell.groupCount > 1 && r.mayMerge(now) &&
 		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
 	if isAdmitted {
 		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
@@ -169,7 +169,7 @@ func (r *Renewer) admitMerge(now clock.Instant, g *Group) bool {
 func (r *Renewer) mergeAnsweredGroups(now clock.Instant) {
 	for _, g := range r.answered {
 		if g.termCount > 0 && !r.mustKeepTerms(now, g) && r.admitMerge(now, g) {
-			r.checkCollectors(now, g.cell)
+			r.checkMergedGroups(now, g.cell)
 			g.Retire()
 			r.reorganize(now, g)
 		}
@@ -178,9 +178,9 @@ func (r *Renewer) mergeAnsweredGroups(now clock.Instant) {
 	r.scheduleChanged(now)
 }
 
-// checkCollectors must precede a merge between two rounds, because that renews the whole collector (R10).
-func (r *Renewer) checkCollectors(now clock.Instant, c *Cell) {
-	for _, g := range c.collectors {
+// checkMergedGroups must precede a merge between two rounds, because that renews the whole merged group (R10).
+func (r *Renewer) checkMergedGroups(now clock.Instant, c *Cell) {
+	for _, g := range c.mergedGroups {
 		if g.needsCheck() {
 			r.checkTerms(now, g)
 		}
@@ -205,7 +205,7 @@ func (r *Renewer) scheduleChanged(now clock.Instant) {
 func (r *Renewer) schedule(now clock.Instant, g *Group) {
 	if g.termCount == 0 {
 		g.earliestDeadline = clock.Never
-		r.steps.Stop(&g.stepTimer)
+		r.earlyRenewals.Stop(&g.earlyRenewalTimer)
 		r.expiries.Stop(&g.expiryTimer)
 		return
 	}
@@ -213,21 +213,21 @@ func (r *Renewer) schedule(now clock.Instant, g *Group) {
 		g.updateEarliestDeadline(now + 1)
 	}
 	r.expiries.Set(&g.expiryTimer, g.earliestDeadline)
-	wasSettled := g.round.isSettled
-	g.round.isSettled = g.isSettled(r.table.Durations())
-	if !g.round.isSettled {
-		r.steps.Set(&g.stepTimer, g.computeStepTime(r.renewedAt, r.table.Durations()))
+	wasFullyExtended := g.round.isFullyExtended
+	g.round.isFullyExtended = g.isFullyExtended(r.table.Durations())
+	if !g.round.isFullyExtended {
+		r.earlyRenewals.Set(&g.earlyRenewalTimer, g.computeEarlyRenewalTime(r.renewedAt, r.table.Durations()))
 		return
 	}
-	r.steps.Stop(&g.stepTimer)
-	if !wasSettled {
+	r.earlyRenewals.Stop(&g.earlyRenewalTimer)
+	if !wasFullyExtended {
 		r.Counters.Renewals += uint64(g.termCount)
 	}
 }
 
 // isRampingAtActiveMembers reports whether the last round succeeded, and the active members suffice for the next (R12).
 func (g *Group) isRampingAtActiveMembers() bool {
-	return g.earliestDeadline > g.round.startDeadline && !g.round.isHastened && !g.isIncompleteAt(g.cell.Active)
+	return g.earliestDeadline > g.round.startDeadline && !g.round.isExpedited && !g.isIncompleteAt(g.cell.Active)
 }
 
 // findExpiringMembers returns the members that have the group, and may not keep it until instant.
@@ -241,26 +241,26 @@ func (g *Group) findExpiringMembers(instant clock.Instant) paxoslease.MemberSet 
 	return expiring
 }
 
-// computeStepTime returns when to renew a group that is not settled.
-func (g *Group) computeStepTime(renewedAt clock.Instant, durations paxoslease.Durations) clock.Instant {
-	if g.round.isHastened {
+// computeEarlyRenewalTime returns when to renew a group that is not fully extended.
+func (g *Group) computeEarlyRenewalTime(renewedAt clock.Instant, durations paxoslease.Durations) clock.Instant {
+	if g.round.isExpedited {
 		return g.round.startedAt
 	}
 	// Several transmissions must still fit before the deadline.
 	roundTrip := g.cell.ComputeRoundTrip()
 	timeLeft := g.earliestDeadline.Sub(g.round.startedAt)
 	spareTime := timeLeft - 3*roundTrip
-	// A step soon after the server's last one, at renewedAt, waits for up to half of the time.
+	// An early renewal soon after the server's last one, at renewedAt, waits for up to half of the time.
 	delay := max(spareTime/4, min(renewedAt.Sub(g.round.startedAt)+timing.UrgentTimeLeft/4, spareTime/2))
 	if g.round.count > 0 {
 		// The next round waits for the answers to this one, unless the deadline is near.
-		delay = max(durations.LimitStepDelay(delay), min(roundTrip, timeLeft/8)+timing.RepeatInterval)
+		delay = max(durations.LimitEarlyRenewalDelay(delay), min(roundTrip, timeLeft/8)+timing.RepeatInterval)
 	}
 	return g.round.startedAt.Add(delay)
 }
 
-// isSettled reports whether the latest round asked for the full lease duration, and every term can now miss a tick.
-func (g *Group) isSettled(durations paxoslease.Durations) bool {
+// isFullyExtended reports whether the latest round asked for the full lease duration, and every term can now miss a tick.
+func (g *Group) isFullyExtended(durations paxoslease.Durations) bool {
 	return g.earliestDeadline > g.round.startDeadline &&
 		g.earliestDeadline.Sub(g.round.startedAt) > 2*durations.RenewInterval &&
 		durations.ComputeRenewal(g.round.startDeadline.Sub(g.round.startedAt)) == durations.Lease
@@ -272,13 +272,13 @@ func (r *Renewer) hasTimeLeft(now clock.Instant, _ *channel.Peer, handle uint32)
 	if g != nil && r.needsCoverageRound(now, g) {
 		return false
 	}
-	return g == nil || g.round.isSettled || g.earliestDeadline.Sub(now) >= timing.UrgentTimeLeft
+	return g == nil || g.round.isFullyExtended || g.earliestDeadline.Sub(now) >= timing.UrgentTimeLeft
 }
 
 // encodeRenewal implements channel.Encoder for a group's handle.
 func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	g := r.groups.Find(handle)
-	if g == nil || g.termCount == 0 || g.isNewCohort() {
+	if g == nil || g.termCount == 0 || g.isNewInitialGroup() {
 		return
 	}
 	if member := g.cell.FindMember(FromPeer(peer)); member >= 0 && !g.round.answered.Has(member) {
@@ -304,7 +304,7 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		r.markChanged(g)
 		r.repair(g, member)
 	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp || g.cell.MayPredateEpoch(sentAt) {
-		r.stepLane.Mark(s.Peer, g.handle)
+		r.earlyQueue.Mark(s.Peer, g.handle)
 		return
 	} else if refusal == wire.RefusalUnknownGroup && answer.Value == g.support.GetInstance(member) {
 		g.forgetMembers(1 << member)

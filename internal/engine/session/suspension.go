@@ -114,7 +114,7 @@ func (r *Renewer) UpdateValidity(now clock.Instant) {
 			r.updateValidity(g, a)
 		}
 	}
-	r.reviewSuspensions(now)
+	r.reevaluateSuspensions(now)
 }
 
 // RestoreCoverage implements liveness.Listener.
@@ -154,20 +154,20 @@ func (r *Renewer) markIfSuspended(g *Group) {
 // suspendDue suspends the terms whose validity has ended, so that F7 applies to them.
 func (r *Renewer) suspendDue(now clock.Instant) {
 	if now >= r.nextSuspensionAt {
-		r.reviewSuspensions(now)
+		r.reevaluateSuspensions(now)
 	}
 }
 
-// reviewSuspensions suspends, resumes and ends the terms of all groups.
-func (r *Renewer) reviewSuspensions(now clock.Instant) {
+// reevaluateSuspensions suspends, resumes and ends the terms of all groups.
+func (r *Renewer) reevaluateSuspensions(now clock.Instant) {
 	r.nextSuspensionAt = clock.Never
 	for g := range r.groups.All {
-		r.reviewGroupSuspensions(now, g)
+		r.reevaluateGroupSuspensions(now, g)
 	}
 }
 
-// reviewGroupSuspensions reads each term only if the attachments do not show that all are valid.
-func (r *Renewer) reviewGroupSuspensions(now clock.Instant, g *Group) {
+// reevaluateGroupSuspensions reads each term only if the attachments do not show that all are valid.
+func (r *Renewer) reevaluateGroupSuspensions(now clock.Instant, g *Group) {
 	earliest := clock.Never
 	for _, a := range g.attachments {
 		if a.ballotCount > 0 {
@@ -178,15 +178,15 @@ func (r *Renewer) reviewGroupSuspensions(now clock.Instant, g *Group) {
 		earliest = clock.Never
 		for _, b := range slices.Backward(g.ballots) {
 			if b.deadline != nil {
-				earliest = min(earliest, r.reviewSuspension(now, b))
+				earliest = min(earliest, r.reevaluateSuspension(now, b))
 			}
 		}
 	}
 	r.nextSuspensionAt = min(r.nextSuspensionAt, earliest)
 }
 
-// reviewSuspension returns when the term of b would next be suspended, or lost.
-func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
+// reevaluateSuspension returns when the term of b would next be suspended, or lost.
+func (r *Renewer) reevaluateSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	validUntil := b.deadline.GetValidUntil()
 	if now < validUntil {
 		if b.isSuspended {
@@ -260,21 +260,21 @@ func (r *Renewer) sendCoverageRound(now clock.Instant, g *Group) {
 	g.servedCoverageRequest = r.coverageRequest
 	r.reorganize(now, g)
 	r.beginRound(now, g)
-	g.cell.Mark(r.tickLane, g.cell.AllMembers(), g.handle)
+	g.cell.Mark(r.tickQueue, g.cell.AllMembers(), g.handle)
 	for member := range g.cell.Members {
 		r.repair(g, member)
 	}
 }
 
-// reviewChangedGroups resumes the terms that have been renewed, and renews the groups that lack coverage, each at most
+// reevaluateChangedGroups resumes the terms that have been renewed, and renews the groups that lack coverage, each at most
 // once per RestoreCoverage (F8).
-func (r *Renewer) reviewChangedGroups(now clock.Instant) {
+func (r *Renewer) reevaluateChangedGroups(now clock.Instant) {
 	if !r.liveness.IsEnabled() {
 		return
 	}
 	for _, g := range r.changed {
 		if g.suspendedCount > 0 {
-			r.reviewGroupSuspensions(now, g)
+			r.reevaluateGroupSuspensions(now, g)
 		}
 		if g.termCount > 0 && g.servedCoverageRequest != r.coverageRequest && r.needsCoverageRound(now, g) {
 			r.sendCoverageRound(now, g)
@@ -282,6 +282,6 @@ func (r *Renewer) reviewChangedGroups(now clock.Instant) {
 	}
 	// An early review saves the wake-up at a deadline that a beacon has already extended.
 	if r.nextSuspensionAt < min(now.Add(2*timing.BeaconPeriod), r.liveness.GetLease().GetDeadline()) {
-		r.reviewSuspensions(now)
+		r.reevaluateSuspensions(now)
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 // Config describes a Table.
 type Config struct {
-	// Channel must have no lanes yet, and must pass its headers to Table.CompleteHeader.
+	// Channel must have no send queues yet, and must pass its headers to Table.CompleteHeader.
 	Channel  *channel.Channel
 	Liveness *liveness.Tracker
 	Map      *placement.Map
@@ -44,15 +44,15 @@ type Table struct {
 	mapHash    placement.ShortHash
 	sessions   map[wire.NodeID]*Session
 	cells      []*Cell
-	heartbeats *channel.Lane
+	heartbeats *channel.SendQueue
 	ticks      tickSchedule
 	useCount   int
 	// isActiveOutdated is set until the cells have taken account of the sessions' conditions.
 	isActiveOutdated bool
 	// announcedVersion is that of the newest map that an acceptor has.
 	announcedVersion uint64
-	// heardAt is the send time of the latest request that an acceptor has answered, or 0.
-	heardAt clock.Instant
+	// aliveAt is the send time of the latest request that an acceptor has answered, or 0.
+	aliveAt clock.Instant
 	reach   targetReach
 	// probeIndex rotates the acceptors of ProbeAcceptors.
 	probeIndex uint64
@@ -61,7 +61,7 @@ type Table struct {
 // NewTable returns a Table without sessions.
 func NewTable(config Config, now clock.Instant) *Table {
 	t := &Table{config: config, clusterMap: config.Map, mapHash: config.Map.ComputeShortHash(), sessions: map[wire.NodeID]*Session{}}
-	t.heartbeats = config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, encodeHeartbeat)
+	t.heartbeats = config.Channel.AddSendQueue(channel.PriorityHeartbeat, transport.ClassRenewal, encodeHeartbeat)
 	t.heartbeats.IsOptional = t.isRedundant
 	t.ticks.adoptMap(now, config.Map, config.Location)
 	t.ticks.next = now.Add(time.Duration(config.Seed % uint64(t.ticks.interval)))
@@ -242,7 +242,7 @@ func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wi
 	}
 	t.setCondition(s, conditionSilent)
 	if t.config.OnSilentCell != nil && slices.ContainsFunc(t.cells, isSilent) {
-		t.config.OnSilentCell(t.heardAt != 0 && now.Sub(t.heardAt) < t.ticks.interval+timing.MaxRoundTrip)
+		t.config.OnSilentCell(t.aliveAt != 0 && now.Sub(t.aliveAt) < t.ticks.interval+timing.MaxRoundTrip)
 	}
 }
 
@@ -269,7 +269,7 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 		return nil
 	}
 	if header.IsReply {
-		t.heardAt = max(t.heardAt, header.SentAt)
+		t.aliveAt = max(t.aliveAt, header.SentAt)
 		t.config.Channel.ObserveReply(now, s.Peer, header)
 		t.ticks.observeReply(now, header)
 		if s.observeReply(now, header) {
@@ -298,7 +298,7 @@ func (t *Table) updateCondition(s *Session, header *wire.Header) {
 	}
 	switch {
 	case !s.Peer.IsResponsive():
-		t.config.Channel.HastenProbe(s.Peer)
+		t.config.Channel.ExpediteProbe(s.Peer)
 	case header.IsRecovering:
 		t.setCondition(s, conditionRecovering)
 	default:

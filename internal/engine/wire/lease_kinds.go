@@ -61,7 +61,7 @@ const (
 	FlagPromised   Flags = 4  // KindPrepared
 	FlagUnblocked  Flags = 8  // KindPromise: the record that blocked the receiver's ballot has ended
 	FlagReserve    Flags = 16 // KindPrepare, KindPrepared: the waiter gets no pushes in a burst (R12)
-	FlagQuiet      Flags = 32 // KindPromise: there is no burst, so the reserves take part
+	FlagNoBurst    Flags = 32 // KindPromise: there is no burst, so the reserves take part
 	FlagAlone      Flags = 64 // KindPromise: no other waiter is live (S5)
 	FlagClosing    Flags = 1  // KindHeartbeat: the sender withdraws all its prepares, permanently
 	FlagStandby    Flags = 1  // KindAccept, KindStandbyState

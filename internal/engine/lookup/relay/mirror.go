@@ -30,7 +30,7 @@ type mirror struct {
 // mirrorSet polls the relays that this relay's clients have asked for.
 type mirrorSet struct {
 	channel    *channel.Channel
-	lane       *channel.Lane
+	sendQueue  *channel.SendQueue
 	clusterMap *placement.Map
 	// nonce tells the replies to this process from those to an earlier one, whose clock may have read the same.
 	nonce   uint64
@@ -39,7 +39,7 @@ type mirrorSet struct {
 
 func newMirrorSet(sender *channel.Channel, incarnation uint64) *mirrorSet {
 	s := &mirrorSet{channel: sender, nonce: incarnation % paxoslease.MaxCounter}
-	s.lane = sender.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, s.encodePoll)
+	s.sendQueue = sender.AddSendQueue(channel.PriorityHeartbeat, transport.ClassRenewal, s.encodePoll)
 	return s
 }
 
@@ -63,7 +63,7 @@ func (s *mirrorSet) requestFeed(now clock.Instant, acceptor wire.NodeID) *feed {
 		m = &mirror{peer: s.channel.NewPeer(wire.Contact{Node: acceptor, Address: described.Address})}
 		m.ref.Acceptor = acceptor
 		s.mirrors = append(s.mirrors, m)
-		s.lane.Mark(m.peer, 0)
+		s.sendQueue.Mark(m.peer, 0)
 	}
 	m.fetchedAt = now
 	return &m.feed
@@ -83,7 +83,7 @@ func (s *mirrorSet) beginUpdate(usedSince clock.Instant) {
 func (s *mirrorSet) pollPending() {
 	for _, m := range s.mirrors {
 		if m.isPending {
-			s.lane.Mark(m.peer, 0)
+			s.sendQueue.Mark(m.peer, 0)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (s *mirrorSet) receiveReply(now clock.Instant, message *wire.Message) {
 			m.handlePage(entry)
 		case entry.Kind == wire.KindReport && entry.Counter > m.endPosition:
 			m.isPending = true
-			s.lane.Mark(m.peer, 0)
+			s.sendQueue.Mark(m.peer, 0)
 		case entry.Kind == wire.KindReport:
 			m.handleReport(now, message)
 		}

@@ -66,7 +66,7 @@ type fetch struct {
 	position uint64
 }
 
-// New returns the relay of the acceptor incarnation that ref names. It adds lanes of the first priority to sender.
+// New returns the relay of the acceptor incarnation that ref names. It adds send queues of the first priority to sender.
 func New(endpoint *wire.Endpoint, sender *channel.Channel, ref wire.RelayRef) *Relay {
 	return &Relay{endpoint: endpoint, collector: newCollector(sender, ref), mirrors: newMirrorSet(sender, ref.Incarnation)}
 }

@@ -30,11 +30,11 @@ type slot struct {
 
 // collector runs the rounds in which a relay collects its holders' heartbeats.
 type collector struct {
-	channel *channel.Channel
-	lane    *channel.Lane
-	feed    feed
-	slots   slab.Handles[slot]
-	byNode  map[wire.NodeID]*slot
+	channel   *channel.Channel
+	sendQueue *channel.SendQueue
+	feed      feed
+	slots     slab.Handles[slot]
+	byNode    map[wire.NodeID]*slot
 	// knownStarts has the acceptor incarnations that have announced their start.
 	knownStarts map[wire.RelayRef]bool
 
@@ -49,7 +49,7 @@ type collector struct {
 func newCollector(sender *channel.Channel, ref wire.RelayRef) *collector {
 	c := &collector{channel: sender, feed: feed{ref: ref, endPosition: 1}, byNode: map[wire.NodeID]*slot{}}
 	// If a mass takeover starved the rounds, every watcher would add its own questions to the overload.
-	c.lane = sender.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, c.encodeRequest)
+	c.sendQueue = sender.AddSendQueue(channel.PriorityHeartbeat, transport.ClassRenewal, c.encodeRequest)
 	return c
 }
 
@@ -94,7 +94,7 @@ func (c *collector) beginRound(now clock.Instant, minTimeLeft time.Duration) {
 		if c.getOpenRound() <= s.lastRound {
 			s.isPending = true
 			c.pendingCount++
-			c.lane.Mark(s.peer, s.index)
+			c.sendQueue.Mark(s.peer, s.index)
 		} else if c.getOpenRound() > s.toldRound+SlotRetentionRounds {
 			c.freeSlot(s)
 		}
