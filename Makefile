@@ -10,7 +10,9 @@ CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...
 	$(addprefix ./internal/engine/,acceptor channel handover liveness monitor paxoslease proposer wire) \
 	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation) \
 	./examples/replicated-volume/internal/datafile
-REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
+# With the race detector, test/operations and test/runbooks together saturate 8 CPUs. So the former runs first, beside packages that mostly wait.
+FIRST_PACKAGES = ./test/operations $(addprefix ./internal/,frontend/supervisor node/... observability/... support/...)
+REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e $(FIRST_PACKAGES) ./...))
 REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 3) / 4)))
 # The packages that the build tag "long" changes, directly or through internal/testsupport/mutation.
 LONG_PACKAGES = $(shell go list -e -tags long $(sort $(dir $(shell \
