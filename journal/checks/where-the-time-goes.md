@@ -83,6 +83,9 @@ From run 4, each other pod had seven machines, so that no machine had a cell's m
 | 7 | 770, 969, 1,163 | 16% | 0 | 0, 0 | 71, 127 |
 | 8 | 753, 2,066, 4,922 | 21% | 0 | 0, 1 | 78, 143 |
 | 9 | 730, 1,429, 2,052 | 27% | 594 | 0, 0 | 251, 331 |
+| 10, with [beacon slots](../decisions/beacon-slots.md) | 806, 3,086, 6,549 | 37% | 1 | 0, 16 | 501, 271 |
+| 11, the same | 719, 1,678, 5,189 | 25% | 57,783 | 27,503, 91 | 742, 963 |
+| 12, the same | 724, 1,816, 24,020 | 22% | 26,124 | 42,482, 118 | 830, 1,530 |
 
 [The earlier run](fast-failover-on-machines.md#answers) had 633, 756 and 782 ms. No run in this entry had two holders, a stale answer or a token out of order. Where first terms ended
 unexpectedly, the lookups of those volumes were not judged: up to 95,521 in the runs of the job, and none in runs 1 and 7.
@@ -128,5 +131,5 @@ These runs change only the named part of the job. They had the same steal time, 
 | A rack drains about 38,000 leases (three runs) | Half had moved after 1.2, 2.6 and 4.3 s. The first drain ended after 6.2 s, and the others had left 1,984 and 555 leases after 16 s. Handover p99 0.25, 2.9 and 0.58 s. | A server hands over one batch at a time, and each took 100 to 160 ms at p50, while half of the pod's CPU time was idle. The draining machine had 28, 38 and 67% steal. |
 | The same with [paced batches](../decisions/drain-pacing.md) (one run, with the seed of the first) | Half had moved after 0.9 s, and the last after 6.3 s. Handover p99 0.16 s. | The draining machine had 4% steal, so the gain may be the machine's. |
 | `rebalance` after a rack's return (one run) | Listing the standbys took 35 s. 20,500 of 36,700 primaries then returned in 57 s, and the run ended. | A machine of another pod collapsed, which may have slowed the listing. The pod's CPUs were 65% idle. |
-| The same with the pacing, and without the stall at deleted volumes (one run) | The listing took 12 s, and all 35,600 had returned after 72 s. The command had not ended after 92 s. | It moved 600 volumes a second, one batch at a time, on an 80% idle machine. It then looks up each of the other 2 million volumes. |
+| The same with the pacing, and without the stall at deleted volumes (two runs) | The listing took 12 and 22 s, and the 35,600 and 40,200 primaries had returned after 72 and 105 s. The first run ended before the command. The second command ended after 149 s, with 12,562 failed requests. | It moved 500 to 600 volumes a second, one batch at a time, on an 80% idle machine. It then looks up each of the other 2 million volumes. The failed requests were not traced; the run deleted 100 volumes a second. |
 | A destroyed rack is replaced (two runs) | 52 s, and not within 85 s. 1,656 and 4,276 healthy leases lost. | The map needs 13 versions in sequence, with two waits of 12 to 14 s. The pod's CPUs were about half idle. The slow run had a collapsed machine. In the other, all lost leases but one were in other pods, on machines with 56 and 61% steal. |
