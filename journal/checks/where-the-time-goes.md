@@ -13,7 +13,7 @@ The job is `scenarios/machines/fast-rack-power-loss.yaml --full-scale`, with the
 and 60,000 VM lookups a second. Each rack of the failing pod had a machine, its VMs three, each other pod six, and the reference clock one. A power loss is a `SIGKILL` of the rack's processes.
 
 The machines were virtual, with an MTU of 1,500 bytes and a round trip of at least 2 ms. Their tunnels ran on their own cores, and their speed varied by a factor of 2.
-**In every run of the job, the hypervisor withheld 60 to 69% of the time of at least one machine**, and which ones changed within minutes.
+**In every run of the job, the hypervisor withheld 51 to 69% of the time of at least one machine**, and which ones changed within minutes.
 
 The phases and CPU shares are from [`volease-bench phases`](../../docs/guides/benchmarks.md#several-machines), and the requests from `check`. Rows with † come from the same histories, the monitors'
 log lines and a further sampler of `/proc`, through scripts that are not kept. The times of log lines rest on a mapping of wall clocks, and the others are exact to a few ms.
@@ -86,13 +86,21 @@ From run 4, each other pod had seven machines, so that no machine had a cell's m
 | 10, with [beacon slots](../decisions/beacon-slots.md) | 806, 3,086, 6,549 | 37% | 1 | 0, 16 | 501, 271 |
 | 11, the same | 719, 1,678, 5,189 | 25% | 57,783 | 27,503, 91 | 742, 963 |
 | 12, the same | 724, 1,816, 24,020 | 22% | 26,124 | 42,482, 118 | 830, 1,530 |
+| 13, without slots | 668, 1,029, 1,242 | 21% | 0 | 0, 0 | 81, 158 |
+| 14, its seed with slots | 694, 846, 986 | 18% | 0 | 0, 1 | 70, 118 |
+| 15, with slots | 656, 784, 794 | 12% | 843 | 0, 0 | 46, 71 |
+| 16, its seed without | 676, 875, 928 | 19% | 2 | 0, 4 | 82, 140 |
+| 17, without slots | 679, 849, 882 | 23% | 0 | 0, 0 | 52, 79 |
+| 18, its seed with slots | 740, 888, 980 | 21% | 0 | 0, 0 | 78, 129 |
+
+Runs 10 to 12 looked like a regression, so the last six alternated between the two versions. They show no difference beyond the variation of the machines.
 
 [The earlier run](fast-failover-on-machines.md#answers) had 633, 756 and 782 ms. No run in this entry had two holders, a stale answer or a token out of order. Where first terms ended
-unexpectedly, the lookups of those volumes were not judged: up to 95,521 in the runs of the job, and none in runs 1 and 7.
+unexpectedly, the lookups of those volumes were not judged: up to 95,521 in the runs of the job, and none in runs 1, 7, 13, 14, 17 and 18.
 
 ## What stands in the way
 
-The median is within twice the limit, except in run 3. The p99 is not, and it follows the most starved machine: a volume has one standby, so no other machine can repeat its work.
+The median is within twice the limit, except in run 3. The p99 is in five of the 18 runs. It follows the most starved machine: a volume has one standby, so no other machine can repeat its work.
 
 ### The largest avoidable wait
 
