@@ -89,6 +89,13 @@ The simulated rows are `volease-bench run scenarios/failover/NAME.yaml --mode si
 | A rack that only transmits | 43,534 | 677, 827, **2,508** | | |
 | `rack-with-generations`: 800 servers with 2,000 primaries each | 161,977 | 875, 981, 1,200 | p99 1,000 | `705e116` |
 | `rack-per-pod` | 189,951 | 561, 651, 848 | p99 2,000 | `d613b33` |
+| `server`, all four faults | 6,511 | 479, 574, 811 | p99 600 | `96d4729` |
+| `rack`, all four faults | 181,371 | 569, 835, 1,416 | p99 1,000, maximum 2,000 | `96d4729` |
+| `rack-with-generations` | 146,577 | 591, 894, 965 | p99 1,000 | `96d4729` |
+| `rack-per-pod` | 195,532 | 560, 665, 922 | p99 2,000 | `96d4729` |
+
+At `96d4729`, 4 of 9,124 random schedules with `--failover` (from seed 7,700,000) and 3 of 10,000 with `--generations` (from 7,800,000) broke P4, P5 or P7, and none broke safety.
+Each of the seven fails in the same way at `40861a1`.
 
 | Simulated | Result | Commit |
 | --- | --- | --- |
