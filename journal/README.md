@@ -7,6 +7,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
 
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
+[The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 
 ## Decisions
 

@@ -229,3 +229,17 @@ They replace 25 and 51.
 | 130 | `key rotate` changes nothing if a host is unusable, and cuts off an omitted node only with `--force`. | keys.md | `TestKeyRotationChangesNothingAfterUnusableHost`, `TestKeyRotationCutsOffOmittedNodeOnlyIfForced` |
 | 131 | `hosts deploy` gives each host its own credential, and restarts nothing. | keys.md; deployment.md | `test/runbooks`; it deployed the recorded clusters |
 | 132 | `hosts restart` loses no lease, and stops at the first host that is unsafe. | upgrade.md | Recorded, without an unsafe host; `TestRestartStopsAtUnsafeHost` |
+
+### Added after `40861a1c`
+
+An independent checker (a model) listed these from the changes up to `83ecef2c`. "Recorded" means [its check on real processes](checks/release-candidate.md).
+
+| # | Promise | Source | Check |
+| --- | --- | --- | --- |
+| 133 | A server with over 8,192 leases and standbys asks for 3.5 s also for a contested term. If it fails while it proposes, it blocks the others for that long. | timing.md; known-issues.md, 7 and 8 | Recorded; `TestContestedTermsOfLargeServerSurviveStallInTakeover` |
+| 134 | A monitor spreads over 100 owners across up to 16 slots. Promises 84 to 89 hold with any number of slots. | failover.md | Recorded with two and four slots; `TestOwnersAreSpreadEvenlyOverSlots`, `TestOwnStallMakesNoBeaconOfLaterSlotLate` |
+| 135 | The batches of a drain shrink while lookups queue for more than 10 ms, down to a 64th of the job. Cells with few volumes share a batch. | lookups.md, H4 and H5 | `TestBatchesShrinkOnlyWhileLookupsQueue`, `TestBatchTakesSeveralCellsOnlyIfTheyAreSmall`. Only the drains' results were recorded. |
+| 136 | A few volumes without a holder do not delay each page of a `rebalance`. | `maxLateLookupCount` | `TestDeletedVolumesDoNotDelayEachPage`. The record has a rebalance beside volumes that no server claims. |
+| 137 | A standby check that asks all standbys prefers the first, and selects another that has confirmed at its next timer. | [Bug 63](bugs/open/bug-63-ranks-not-followed.md#drains-under-loss) | Recorded; `TestDrainsUnderLossFollowRanks` |
+| 138 | Map format 4 also carries the moves, which survive a restart of every node. | CHANGELOG.md | Recorded; `test/moves` |
+| 139 | The state log of `replica.Host` confirms a value only after its batch is committed, so S1 holds for volumes that share the log. | `stateLog.writeKeys` | Recorded with kills of processes, but without a power loss |
