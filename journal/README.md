@@ -5,6 +5,7 @@ or name tests that a later decision has replaced. [promises.md](promises.md) lis
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
 [Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
+[A starved host](checks/starved-host.md) traces the worst of them.
 
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 

@@ -111,7 +111,7 @@ In run 3, one machine of a pod without a fault had 133 servers, three acceptors 
 It then stayed 95% non-idle for the whole 50 s, sent about 25,000 a second, and dropped up to 21,000 a second in its sockets. Its own servers lost 58,405 leases. It also had the majority of two cells, which the layout should have avoided.
 
 The pod's other five machines sent 150,000 to 220,000 datagrams a second, where about 55,000 are normal. So a starved host attracts more work than a healthy one. Run 6 had the same collapse on a machine without a majority.
-This is the kind of [bug 58](../bugs/open/bug-58-full-fleet-overload.md), without a storm. The extra traffic was not traced. A slow relay was the guess, but in the simulator, 100 to 400 ms of delay and 40% loss at one rack's acceptors added only 7%.
+This is the kind of [bug 58](../bugs/open/bug-58-full-fleet-overload.md), without a storm. [A smaller fleet](starved-host.md) later traced such traffic to watches. A slow relay was the guess, but in the simulator, 100 to 400 ms of delay and 40% loss at one rack's acceptors added only 7%.
 
 ## Limits
 
