@@ -11,6 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 const (
@@ -93,6 +94,24 @@ func (f *faultFilter) FilterOutgoing(class transport.Class, to netip.AddrPort, p
 	if !isKnown {
 		return // A run sends nothing to an address outside its own fleet.
 	}
+	var message wire.Message
+	if message.Parse(payload) {
+		message.Next()
+	}
+	kind := int(message.Entry.Kind)
+	if message.Entry.Kind == wire.KindConfirm && message.Entry.Flags.Has(wire.FlagWatch) {
+		kind = 100
+	}
+	if message.Entry.Kind == wire.KindLocate && message.Entry.Flags.Has(wire.FlagStanding) {
+		kind = 101
+	}
+	if message.Entry.Kind == wire.KindAskHeartbeat {
+		probe.Set(probe.RelayOffset, int(spec.Host)+1)
+	}
+	if zero := f.process.state.GetTimeZero(); zero != 0 && now >= zero {
+		probe.Set(probe.StartedOffset, 1)
+	}
+	probe.CountDatagram(int(spec.Role), int(peer.Host), int(peer.Role), kind)
 	packet := netfault.Packet{Peer: peer.Host, Flow: hashFlow(class, spec.Address, to), Size: len(payload)}
 	f.deliveries = f.endpoint.Send(f.network.update(now), packet, f.deliveries)
 	for _, delivery := range f.deliveries {

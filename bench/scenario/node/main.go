@@ -21,6 +21,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
 	"github.com/jinhae-cloud/volease/internal/observability/logging"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 const processName = "volease-bench\x00"
@@ -88,6 +89,7 @@ func (p *process) start() (func(Command), error) {
 		return nil, err
 	}
 	p.host = p.state.GetHost(p.spec.Host)
+	probe.Register(int(p.spec.Host), int(p.spec.Role))
 	options := &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: p.applyWallOffset}
 	p.logger = slog.New(logging.NewHandler(slog.NewTextHandler(os.Stderr, options))).With("node", p.spec.Name)
 	p.filter = newFaultFilter(p)

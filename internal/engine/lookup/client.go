@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 // clientSlotCount is small, because hundreds of clients share a rack's queue with each other and the lease layer.
@@ -123,6 +124,7 @@ func (c *Client) OnTermGranted(now clock.Instant, key placement.VolumeKey) {
 
 // OnTermEnded must be called when the term for key ends, before another is granted.
 func (c *Client) OnTermEnded(now clock.Instant, key placement.VolumeKey) {
+	probe.CountEvent(probe.TermEnded)
 	if registered := c.registry.terms.Find(key); registered != nil {
 		c.registry.invalidate(registered)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 // pollTimeoutCount is the number of timing.RoundTimeout after which a silent relay is replaced by the next.
@@ -185,6 +186,7 @@ func (l *relayLink) advance(now clock.Instant) clock.Instant {
 	}
 	if l.isPolling {
 		l.abandoned = l.lastAsked
+		probe.CountEvent(probe.RelayChange)
 		l.candidateIndex = (l.candidateIndex + 1) % len(l.candidates)
 	}
 	l.isPolling = false

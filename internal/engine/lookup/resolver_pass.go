@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 // maxHedgeCount bounds the doublings of timing.HedgeDelay.
@@ -47,6 +48,7 @@ func (r *resolver) alignPass(now clock.Instant, q *query) {
 // finishPass follows a pass without a confirmation by another. After timing.HolderProbeDuration, that asks a silent
 // candidate only if it has renewed its record. All watchers of a dead rack would otherwise probe each of its servers in every pass.
 func (r *resolver) finishPass(now clock.Instant, q *query) {
+	probe.CountEvent(probe.Pass)
 	index := q.index
 	if !q.hasNamedCandidate() {
 		index++

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 // subscription holds the watched terms that are registered at one incarnation of a relay (R11).
@@ -263,6 +264,7 @@ func (set *subscriptionSet) queryOverdueTerms(now clock.Instant, s *subscription
 		}
 	}
 	for _, v := range sortByKey(overdue) {
+		probe.CountEvent(probe.Overdue)
 		set.watches.beginQuery(now, v)
 	}
 	if len(overdue) > 0 {

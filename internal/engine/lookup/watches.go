@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 	"github.com/jinhae-cloud/volease/internal/support/timer"
+	"github.com/jinhae-cloud/volease/internal/support/probe"
 )
 
 // watchState tells where the next answer for a watched volume comes from.
@@ -199,6 +200,7 @@ func (t *watchTable) handleTimer(now clock.Instant, v *watchedVolume) {
 	latestAt := t.findOverdueInstant(v).Add(t.computeTimeout())
 	switch _, isHeld := t.config.answerLocally(now, v.ref.Key); {
 	case v.state != watchQuerying || isHeld:
+		probe.CountEvent(probe.ScheduledQuery)
 		t.beginQuery(now, v)
 	case now < latestAt && t.resolver.isInProgress(now, t.resolver.queries.Find(v.ref.Key)):
 		t.timers.Set(&v.timer, min(latestAt, now.Add(timing.RoundTimeout)))
@@ -256,6 +258,7 @@ func (t *watchTable) handleAccepted(now clock.Instant, push *wire.Entry) {
 		return
 	}
 	v.acceptedCounter = push.Ballot.Counter
+	probe.CountEvent(probe.Pushed)
 	v.unsubscribe()
 	t.beginQueryAt(now, v, candidate{server: t.resolver.getOwner(push), counter: push.Ballot.Counter, isPushed: true})
 }
@@ -274,6 +277,7 @@ func (t *watchTable) handleEnded(now clock.Instant, push *wire.Entry) {
 // handleAbsent follows a round that the holder of v has missed. Unless answers are slow, it is probably down.
 // All its watchers have the same report, so they only probe it and turn to the cell.
 func (t *watchTable) handleAbsent(now clock.Instant, v *watchedVolume) {
+	probe.CountEvent(probe.Absent)
 	if sender := t.peers.channel; sender.RoundTrip() == sender.TimelyRoundTrip() {
 		sender.Suspect(t.peers.connect(v.holder).peer)
 	}
@@ -283,6 +287,7 @@ func (t *watchTable) handleAbsent(now clock.Instant, v *watchedVolume) {
 
 // handleInvalidated follows the invalidation of the term of v, alone or with all terms of its holder.
 func (t *watchTable) handleInvalidated(now clock.Instant, v *watchedVolume, isAll bool) {
+	probe.CountEvent(probe.Invalidated)
 	v.unsubscribe()
 	switch {
 	case v.state != watchRelayed:
