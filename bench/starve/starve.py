@@ -5,10 +5,11 @@ Usage: starve.py BINARY FIRST_CPU CPU_COUNT KEY=VALUE...
 import collections, json, mmap, os, re, shutil, subprocess, sys, tempfile, time
 
 binary, first_cpu, cpu_count = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
-options = dict(relay='0', fast='1', vms='1', watches='1', cores='0.3', trigger='0.06', variant='', seed='51', top='7', detail='0', racks='10')
+options = dict(relay='0', fast='1', vms='1', watches='1', cores='0.3', trigger='0.06', variant='', seed='51', top='7', detail='0', cpus='1')
 options.update(argument.split('=') for argument in sys.argv[4:])
+starved_count = int(options['cpus'])
+starved_cpus = range(first_cpu, first_cpu + starved_count)
 directory = tempfile.mkdtemp(prefix='starve')
-rack_count = int(options['racks'])
 text = open('scenarios/machines/fast-rack-power-loss.yaml').read()
 text = text[:text.index('host_sets:')].replace('duration_s: 50', 'duration_s: 29').replace('seed: 51', 'seed: ' + options['seed'])
 if options['fast'] == '0':
@@ -21,7 +22,7 @@ open(directory + '/s.yaml', 'w').write(text)
 with open(directory + '/probe', 'w+b') as file:
     file.truncate(4 << 17)
     words = memoryview(mmap.mmap(file.fileno(), 0)).cast('I')
-os.sched_setaffinity(0, range(first_cpu + 1, first_cpu + cpu_count))
+os.sched_setaffinity(0, range(first_cpu + starved_count, first_cpu + cpu_count))
 environment = dict(os.environ, PROBE_FILE=directory + '/probe', VARIANT=options['variant'])
 run = subprocess.Popen([binary, 'run', directory + '/s.yaml', '--out', directory + '/out'], env=environment,
                        stdout=open(directory + '/log', 'w'), stderr=subprocess.STDOUT)
@@ -55,13 +56,16 @@ def read_usage():
 
 # The phases: healthy, the trigger, and two with the lasting limit.
 starts = [1, 7, 10, 19, 28]
-burner = os.fork()
-if burner == 0:
-    os.sched_setaffinity(0, [first_cpu])
+burners = []
+for cpu in starved_cpus:
+    burners.append(os.fork())
+    if burners[-1]:
+        continue
+    os.sched_setaffinity(0, [cpu])
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     time.sleep(max(0, started_at + starts[1] - time.monotonic()))
     while (now := time.monotonic()) < started_at + starts[-1]:
-        cores = float(options['trigger' if now < started_at + starts[2] else 'cores'])
+        cores = float(options['trigger' if now < started_at + starts[2] else 'cores']) / starved_count
         while time.monotonic() < now + 0.02 * (1 - cores):
             pass
         time.sleep(0.02 * cores)
@@ -74,10 +78,11 @@ for phase, start in enumerate(starts, 1):
     if phase in (2, len(starts)):
         for _, _, thread in list_threads():
             try:
-                os.sched_setaffinity(thread, [first_cpu] if phase == 2 else os.sched_getaffinity(0))
+                os.sched_setaffinity(thread, starved_cpus if phase == 2 else os.sched_getaffinity(0))
             except OSError:
                 pass
-os.waitpid(burner, 0)
+for burner in burners:
+    os.waitpid(burner, 0)
 run.wait()
 
 names = {0: 'empty', 48: 'beacon', 49: 'beacon_r', 50: 'dereg', 51: 'lapse', 100: 'confirmW', 101: 'standing'}
@@ -108,7 +113,7 @@ try:
 except (OSError, KeyError):
     result = open(directory + '/log').read()[-200:]
 print('#', *sys.argv[4:], 'acc', sum(role == 1 for role, _ in pids), result)
-print('cpu', *('SAV'[role] + '/'.join(f'{(samples[p][role] - samples[p - 1][role]) / (starts[p] - starts[p - 1]):.2f}'[1:] for p in phases) for role in range(3)),
+print('cpu', *('SAV'[role] + '/'.join(f'{(samples[p][role] - samples[p - 1][role]) / (starts[p] - starts[p - 1]):.2f}'.lstrip('0') for p in phases) for role in range(3)),
       'drop', format_rates([samples[p][3] - samples[p - 1][3] for p in phases]))
 print(*(f'{name} {format_rates(counts)}' for name, counts in totals.items()))
 print(*(f'{name} {format_rates(counts)}' for name, counts in sorted(flows.items(), key=lambda item: -sum(item[1][1:]))[:int(options['top'])]))

@@ -218,6 +218,11 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 	if q == nil || (peer.HasTimedOut() && !q.needsRetransmissions()) {
 		return
 	}
+	if len(q.calls) == 0 && q.watched != nil && q.watched.subscription != nil {
+		if probe.HasVariant("a") || (probe.HasVariant("b") && peer.IsLate() && peer.HasAnsweredSince(now.Add(-20*peer.RoundTrip()))) {
+			return
+		}
+	}
 	if q.isTooLate(now, r.peers.channel.RoundTrip()) {
 		q.isAbandoned = true // Under overload, most credit would go to the calls that are about to time out.
 		return
