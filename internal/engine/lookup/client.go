@@ -29,6 +29,10 @@ type Client struct {
 	link          *relayLink
 	registry      *registry
 	confirmer     confirmer
+	// dueAt is the last result of Advance, and starvedUntil a renewal interval after a call that was late.
+	dueAt, starvedUntil clock.Instant
+	// reconfirmedAt is the loop iteration that last confirmed a registered term to a watcher.
+	reconfirmedAt clock.Instant
 }
 
 // NewClient returns a Client without calls or watches.
@@ -146,12 +150,33 @@ func (c *Client) GetStatus() Status {
 
 // Advance runs the due timers, sends, and returns when it must be called again.
 func (c *Client) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
-	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
+	isStarved := c.isStarved(now)
+	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog || (probe.HasVariant("y") && isStarved))
 	c.peers.sweep(now)
 	c.confirmer.reevaluateDenied(now)
 	next := min(c.subscriptions.advance(now), c.link.advance(now), c.watches.waits.advance(now))
 	next = min(next, c.admission.advance(now))
 	c.watches.timers.RunDue(now, c.watches.handleTimer)
 	c.resolver.timers.RunDue(now, c.resolver.handleTimer)
-	return min(next, c.channel.Advance(now), c.watches.timers.FindNext(), c.resolver.timers.FindNext())
+	c.dueAt = min(next, c.channel.Advance(now), c.watches.timers.FindNext(), c.resolver.timers.FindNext())
+	c.dueAt = max(c.dueAt, now)
+	return c.dueAt
+}
+
+// isStarved reports whether a timer has recently been late by a round's timeout.
+func (c *Client) isStarved(now clock.Instant) bool {
+	if c.dueAt != 0 && c.dueAt < now && now.Sub(c.dueAt) > timing.RoundTimeout {
+		c.starvedUntil = now.Add(c.peers.getRenewInterval())
+	}
+	return now < c.starvedUntil
+}
+
+// shouldShed reports whether to drop a datagram that begins with entry.
+func (c *Client) shouldShed(now clock.Instant, entry *wire.Entry) bool {
+	if entry.Kind != wire.KindConfirm || !entry.Flags.Has(wire.FlagWatch) || c.registry.terms.Find(entry.Key) == nil {
+		return false
+	}
+	isFirst := c.reconfirmedAt != now
+	c.reconfirmedAt = now
+	return (probe.HasVariant("i") && !isFirst) || (c.isStarved(now) && (probe.HasVariant("h") || (probe.HasVariant("g") && !isFirst)))
 }

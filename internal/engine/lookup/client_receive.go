@@ -40,6 +40,9 @@ func (c *Client) receivePush(now clock.Instant, datagram transport.Datagram, mes
 }
 
 func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	if first := *message; first.Next() && c.shouldShed(now, &first.Entry) {
+		return
+	}
 	reply := c.config.Endpoint.BeginReply(datagram, &message.Header)
 	for entry := &message.Entry; message.Next(); {
 		switch {
