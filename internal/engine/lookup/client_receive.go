@@ -96,6 +96,9 @@ func (c *Client) receiveServerReply(now clock.Instant, message *wire.Message) {
 		return
 	}
 	c.channel.ObserveReply(now, server.peer, &message.Header)
+	if !server.peer.IsLate() {
+		server.reconfirmedAt = 0
+	}
 	if message.ServerID != 0 && !c.link.isPolling && now.Sub(c.resolver.acceptorRepliedAt) > c.config.Map.Timing.LeaseDuration {
 		c.link.poll(now) // Only an acceptor announces the map that denies this server.
 	}

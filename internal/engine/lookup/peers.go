@@ -26,6 +26,8 @@ type remoteServer struct {
 	peer                 *channel.Peer
 	// wasSilent tells that its removed peer had timed out.
 	wasSilent bool
+	// reconfirmedAt is when watches began to ask it in place of a report, or 0 after a timely answer.
+	reconfirmedAt clock.Instant
 }
 
 // serverKey includes the credential, because a server chooses its own NodeID.

@@ -219,6 +219,15 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 		return
 	}
 	if len(q.calls) == 0 && q.watched != nil && q.watched.subscription != nil {
+		if c := q.findCandidate(peer.Node); c != nil && probe.HasVariant("c") {
+			server := r.peers.connect(c.server)
+			if server.reconfirmedAt == 0 || now.Sub(server.reconfirmedAt) > r.config.Map.Timing.LeaseDuration {
+				server.reconfirmedAt = now
+			}
+			if now.Sub(server.reconfirmedAt) > timing.WatchTimeout {
+				return
+			}
+		}
 		if probe.HasVariant("a") || (probe.HasVariant("b") && peer.IsLate() && peer.HasAnsweredSince(now.Add(-20*peer.RoundTrip()))) {
 			return
 		}
