@@ -224,7 +224,11 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 			if server.reconfirmedAt == 0 || now.Sub(server.reconfirmedAt) > r.config.Map.Timing.LeaseDuration {
 				server.reconfirmedAt = now
 			}
-			if now.Sub(server.reconfirmedAt) > timing.WatchTimeout {
+			window := timing.WatchTimeout
+			if probe.HasVariant("w") {
+				window += timing.HolderProbeDuration
+			}
+			if now.Sub(server.reconfirmedAt) > window {
 				return
 			}
 		}
