@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -212,16 +211,12 @@ func TestRebalanceAndDrainMoveEveryLeaseOfARack(t *testing.T) {
 	for _, mode := range []string{"sim", "process"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			drainAt, duration := 7.5, 9.0
-			if mode == "process" && testing.Short() { // The race detector slows the processes, and no promise bounds a rebalance.
-				drainAt, duration = 12, 15
-			}
-			run := newBenchRun(t, fmt.Sprintf(`duration_s: %g
+			run := newBenchRun(t, `duration_s: 9
 events:
   - {at: 0.5, do: kill, hosts: a/p0/r0, for: 3.5}
   - {at: 6, do: rebalance, hosts: a/p0/r1}
-  - {at: %g, do: drain, hosts: a/p0/r0}
-`, duration, drainAt))
+  - {at: 7.5, do: drain, hosts: a/p0/r0}
+`)
 			report := run.finish(run.startCommand("run", run.scenarioPath, "--mode", mode, "--out", run.outputDirectory), exitPromisesHeld)
 			t.Logf("rebalance_s %v", report.Figures["rebalance_s"])
 			crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]

@@ -34,7 +34,7 @@ The change was dropped. The variant takes 40 s and was not committed, so **no te
 The other changes add tests or log lines.
 
 The two weaker changes were then withdrawn. The audit counts every inversion again, after a [fix of the product](../bugs/open/bug-63-ranks-not-followed.md#drains-under-loss).
-The rebalance has its original schedule on real processes, where it takes 8 to 18 ms, and the longer one only in the additional run with the race detector.
+The rebalance has its original schedule on real processes, where it takes 8 to 18 ms. The run with the race detector kept the longer one at first, and has the original one again since the [next check](release-candidate.md) found that weaker too.
 
 ## The product
 

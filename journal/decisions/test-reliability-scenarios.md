@@ -45,7 +45,7 @@ On 3 CPUs that failure recurred: reading the standbys took 2.4 and 6.6 s instead
 
 - No run has a higher priority. With `-race`, one runs per 2 CPUs, and `TestEveryEventKeepsThePromises` runs alone.
 - The runs use a tmpfs, because nodes write their histories to mapped files. That is a precaution: no failure was traced to the disk.
-- No promise bounds the duration of a rebalance, so it has 6 s on real processes. A simulation checks the former schedule. A drain cannot wait for it, because the director's commands do not depend on real time.
+- Giving the rebalance 6 s was weaker, and was withdrawn. With CPU time and `-race`, it takes 57 to 103 ms of its 1.5 s. A simulation checks the same schedule. A drain cannot wait for it, because the director's commands do not depend on real time.
 
 | Runs of the package with `-race` | CPUs | Runs | Failed |
 | --- | --- | --- | --- |
