@@ -357,6 +357,16 @@ func TestHeaderChecksEpochs(t *testing.T) {
 	testenv.RunCommand(t, testTimeout, exec.Command(compileC(t, "testdata/session.c")))
 }
 
+func TestHeaderNeverCombinesEpochs(t *testing.T) {
+	t.Parallel()
+	testenv.RunCommand(t, testTimeout, exec.Command(compileC(t, "testdata/interleavings.c")))
+}
+
+func TestHeaderWaitsDuringSuspension(t *testing.T) {
+	t.Parallel()
+	testenv.RunCommand(t, testTimeout, exec.Command(compileC(t, "testdata/suspension.c")))
+}
+
 func readCPUTime(t testing.TB, process *testenv.Process) time.Duration {
 	t.Helper()
 	var reading unix.Timespec
