@@ -21,9 +21,10 @@ func WithRank(rank int) AcquireOption {
 	return AcquireOption{func(claim *proposer.Claim) { claim.Rank = uint8(min(max(rank, 0), math.MaxUint8)) }}
 }
 
-// WithMinToken makes the lease's token exceed token. Pass the highest token that the volume's
-// replicas have stored, and tokens keep rising whatever the acceptors' wall clocks show. A value above
-// 9,000,000,000,000,000 that the volume has not reached is refused with ErrLimit.
+// WithMinToken makes the lease's token exceed token. Pass the highest token that the volume's storage has
+// stored. Other terms can raise that during the wait, so read it again after the grant, and release the lease
+// and repeat the call unless Lease.Token is higher. Tokens then keep rising whatever the acceptors' wall
+// clocks show. A value above 9,000,000,000,000,000 that the volume has not reached is refused with ErrLimit.
 func WithMinToken(token uint64) AcquireOption {
 	return AcquireOption{func(claim *proposer.Claim) { claim.MinToken = token }}
 }

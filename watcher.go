@@ -84,7 +84,7 @@ func (c *Client) Watch(ctx context.Context, ids []VolumeID) (*Watcher, error) {
 }
 
 // WaitForHolder waits until a server confirms that it holds the lease of id with a token above token, or
-// ctx ends. Pass the token of a holder that has failed, or 0 for any holder.
+// ctx ends. With the token of a healthy holder it does not return, so pass 0 after a request has failed.
 func (c *Client) WaitForHolder(ctx context.Context, id VolumeID, token uint64) (Holder, error) {
 	watcher, err := c.Watch(ctx, []VolumeID{id})
 	if err != nil {

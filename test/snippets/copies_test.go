@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/replica"
@@ -63,7 +64,9 @@ func runHoldingSnippet(ctx context.Context, client *volease.Client, storedText s
 		if err != nil {
 			return err
 		}
-		serveUntil(ctx, lease.Done(), lease) // checks lease.IsValid() before acknowledging each read and write
+		if lease.Token() > getStoredToken() { // other terms can have raised it during the wait
+			serveUntil(ctx, lease.Done(), lease) // checks lease.IsValid() before acknowledging each read and write
+		}
 		lease.StartRelease()
 	}
 }
@@ -105,6 +108,29 @@ func runSuspensionSnippet(ctx context.Context, lease *volease.Lease, acknowledge
 		}
 	}
 	return acknowledge()
+}
+
+func runRequestSnippet(ctx context.Context, client *volease.Client, id volease.VolumeID, holder volease.Holder,
+	sendRequest func(context.Context, volease.Holder) error,
+) (volease.Holder, error) {
+	for {
+		requestCtx, cancel := context.WithCancel(ctx)
+		token := holder.Token
+		slowTimer := time.AfterFunc(200*time.Millisecond, func() {
+			defer cancel() // a slow request ends as soon as a later term is known
+			_, _ = client.WaitForHolder(requestCtx, id, token)
+		})
+		err := sendRequest(requestCtx, holder)
+		slowTimer.Stop()
+		cancel()
+		if err == nil {
+			return holder, nil // for the next request
+		}
+		time.Sleep(20 * time.Millisecond)
+		if holder, err = client.WaitForHolder(ctx, id, 0); err != nil { // the same holder, if it is healthy
+			return holder, err
+		}
+	}
 }
 
 func runTestingSnippet(t *testing.T) (*volease.Client, *volease.Client, volease.VolumeID) {
