@@ -37,7 +37,7 @@ func (c *Client) claimSoleWriterFile() error {
 
 // ReleaseExited releases the leases of the process that last used config.SoleWriterFile, with the same credential.
 // It returns ErrOwnerRunning unless that process has exited, and ErrUnavailable if ctx ends before a majority of
-// every cell has replied. The cells that were reached have released their leases even then.
+// every cell has replied or the leases have expired. The cells that were reached have released their leases even then.
 func ReleaseExited(ctx context.Context, config Config) error {
 	exited, err := ownerfile.ListExited(config.SoleWriterFile)
 	if err != nil {

@@ -42,6 +42,22 @@ func (c *cell) reportExit(reporter, exited *testbed.Server) {
 	reporter.Stop()
 }
 
+func TestExitReportWithoutRepliesEndsWhenRecordsHaveExpired(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.stopServer(c.a, c.holdSteadily())
+		standby, reporter := c.b.Acquire(volume), c.AddServer("reporter")
+		c.Block(from(reporter))
+		isComplete := false
+		reporter.Submit(func(now clock.Instant) {
+			reporter.Engine.ReportExits(now, []paxoslease.Owner{c.a.Owner}, func() { isComplete = true })
+		})
+		if elapsed := c.RunUntilTrue("the report ends", leaseDuration*11/10, func() bool { return isComplete }); elapsed < leaseDuration {
+			c.t.Errorf("the report has ended after %s, expected at least %s", elapsed, leaseDuration)
+		}
+		c.RunUntilTrue("b holds", exitFailoverTimeout, standby.IsHeld)
+	})
+}
+
 func TestDelayedProposeOfExitedOwnerBlocksNobody(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		heartbeats := c.Capture(from(c.a))

@@ -32,13 +32,14 @@ type exitReporter struct {
 	// acknowledgedCellCount is the length of the prefix of the map's cells in which majorities have replied.
 	acknowledgedCellCount int
 	// endsAt is when the owners' records have expired anyway.
-	endsAt         clock.Instant
-	onAcknowledged func()
+	endsAt     clock.Instant
+	onComplete func()
 }
 
-// ReportExits releases all leases of owners, whose processes are proven to have exited. onAcknowledged, if set, is
-// called once when a majority of every cell has replied. A call replaces the report in progress.
-func (e *Engine) ReportExits(now clock.Instant, owners []paxoslease.Owner, onAcknowledged func()) {
+// ReportExits releases all leases of owners, whose processes are proven to have exited. onComplete, if set, is
+// called once when a majority of every cell has replied, or the owners' records have expired. A call replaces the report
+// in progress.
+func (e *Engine) ReportExits(now clock.Instant, owners []paxoslease.Owner, onComplete func()) {
 	r := &e.exits
 	r.channel = channel.New(channel.Config{
 		Endpoint: r.endpoint, SlotCount: exitReportSlotCount, CompleteHeader: func(clock.Instant, *channel.Peer, *wire.Header) {},
@@ -49,8 +50,8 @@ func (e *Engine) ReportExits(now clock.Instant, owners []paxoslease.Owner, onAck
 		}
 	})
 	r.peers = map[placement.MemberID]*channel.Peer{}
-	r.endsAt = now.Add(r.clusterMap.Timing.MaxLeaseDuration)
-	r.onAcknowledged = onAcknowledged
+	r.endsAt = now.Add(paxoslease.MultiplyByDrift(r.clusterMap.Timing.MaxLeaseDuration))
+	r.onComplete = onComplete
 	r.setMap(r.clusterMap)
 }
 
@@ -96,7 +97,7 @@ func (r *exitReporter) receiveReply(now clock.Instant, reply *wire.Header) {
 }
 
 func (r *exitReporter) checkAcknowledgements() {
-	if r.onAcknowledged == nil || r.highestMapVersion > r.clusterMap.Version {
+	if r.onComplete == nil || r.highestMapVersion > r.clusterMap.Version {
 		return
 	}
 	for _, cell := range r.clusterMap.Cells[r.acknowledgedCellCount:] {
@@ -105,8 +106,14 @@ func (r *exitReporter) checkAcknowledgements() {
 		}
 		r.acknowledgedCellCount++
 	}
-	r.onAcknowledged()
-	r.onAcknowledged = nil
+	r.complete()
+}
+
+func (r *exitReporter) complete() {
+	if r.onComplete != nil {
+		r.onComplete()
+		r.onComplete = nil
+	}
 }
 
 func (r *exitReporter) hasMajority(members []placement.MemberID) bool {
@@ -119,8 +126,9 @@ func (r *exitReporter) advance(now clock.Instant) clock.Instant {
 		return clock.Never
 	}
 	if now < r.endsAt {
-		return r.channel.Advance(now)
+		return min(r.channel.Advance(now), r.endsAt)
 	}
+	r.complete()
 	r.channel = nil
 	r.sendQueue = nil
 	clear(r.peers)
