@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +75,32 @@ func TestSuspendedLeaseResumes(t *testing.T) {
 	})
 	if counters := client.Stats().Counters; counters.Suspensions == 0 || counters.Resumptions == 0 {
 		t.Errorf("got %d suspensions and %d resumptions, expected at least one each", counters.Suspensions, counters.Resumptions)
+	}
+}
+
+// The event loop stores an extension just after the deadline, with a clock reading from before it.
+func TestWaitUntilValidReturnsWithoutResumption(t *testing.T) {
+	f := newParallelFixture(t)
+	var isArmed atomic.Bool
+	isBlocked, isWaiting := make(chan struct{}), make(chan struct{})
+	client := f.openClient("c", func(config *volease.Config) {
+		config.FailoverTimeout, config.Harness = time.Second, &volease.Harness{}
+		config.Harness.OnLiveness = func(volease.Instant) {
+			if isArmed.Swap(false) {
+				close(isBlocked)
+				<-isWaiting
+			}
+		}
+	})
+	lease := f.acquireValid(client)
+	f.waitUntil("the lease is fully extended", func() bool { return lease.Expiry().Sub(client.Now()) > leaseDuration*9/10 })
+	isArmed.Store(true)
+	<-isBlocked
+	f.waitUntil("the deadline has passed", func() bool { return !lease.IsValid() })
+	time.AfterFunc(5*time.Millisecond, func() { close(isWaiting) })
+	// In a hold-down, which the load of other tests can cause, the deadline is the lease's end.
+	if err := lease.WaitUntilValid(f.ctx); err != nil && lease.IsHeld() {
+		t.Errorf("WaitUntilValid returned error %v, and IsValid() = %t", err, lease.IsValid())
 	}
 }
 

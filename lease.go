@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
@@ -26,7 +27,6 @@ type Lease struct {
 	endReason       atomic.Uint32
 	ended           signal
 	releaseComplete signal
-	resumed         broadcast
 }
 
 // VolumeID returns the ID of the lease's volume.
@@ -56,7 +56,7 @@ func (l *Lease) TimeLeft() time.Duration {
 
 // Token returns the fencing token. It is constant during the term, and above the previous term's
 // if its cell remembers that one or the acceptors' wall clocks agree within a restart wait;
-// WithMinToken removes these conditions.
+// see WithMinToken for an order without these conditions.
 func (l *Lease) Token() uint64 { return l.claim.Token() }
 
 // Done returns a channel that is closed soon after the lease ends. It is a notification and may be
@@ -107,14 +107,14 @@ func (l *Lease) Release(ctx context.Context) error {
 // empty. It first asks that standby whether it still waits. If server is not a standby, or does not
 // answer within 300 ms plus four round trips, Transfer returns ErrNoStandby and the lease stays held. If
 // the standby then does not take the lease within 400 ms, another standby may. After an error from
-// ctx, IsValid tells whether the lease was given up. In a mass change, the question can first wait
+// ctx, IsHeld tells whether the lease was given up. In a mass change, the question can first wait
 // up to 3 s in this server's queue.
 func (l *Lease) Transfer(ctx context.Context, server string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// The outcome must be settled before this call returns.
-	err := l.probeStandby(context.WithoutCancel(ctx), func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
+	err := l.probeStandby(context.WithoutCancel(ctx), server, func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
 		l.client.engine.Transfer(now, claim, server, onDone)
 	})
 	if err != nil {
@@ -129,13 +129,16 @@ func (l *Lease) ConfirmStandby(ctx context.Context) error { return l.ConfirmTran
 
 // ConfirmTransfer is ConfirmStandby for the standby that Transfer would select for server.
 func (l *Lease) ConfirmTransfer(ctx context.Context, server string) error {
-	return l.probeStandby(ctx, func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
+	return l.probeStandby(ctx, server, func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
 		l.client.engine.ConfirmStandby(now, claim, server, onDone)
 	})
 }
 
-// probeStandby runs begin on the event loop, and waits for its outcome.
-func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, claim *proposer.Claim, onDone func(Instant, error))) error {
+// probeStandby runs begin on the event loop, and waits for its outcome. An invalid name is that of no standby.
+func (l *Lease) probeStandby(ctx context.Context, server string, begin func(now Instant, claim *proposer.Claim, onDone func(Instant, error))) error {
+	if err := config.ValidateName(server); server != "" && err != nil {
+		return fmt.Errorf("%w: invalid server name: %w", ErrNoStandby, err)
+	}
 	var result error
 	done := make(chan struct{})
 	onDone := func(now Instant, err error) {
