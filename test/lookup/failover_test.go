@@ -74,6 +74,15 @@ func TestConfirmationDelayedPastSuspensionGivesUnknown(t *testing.T) {
 	}
 }
 
+func TestDistantClientFindsHolderWithFailoverTimeout(t *testing.T) {
+	c := newFailoverCell(t)
+	c.holdSteadily()
+	reader := c.AddReader("vm")
+	c.delayPackets(involving(reader), 230*time.Millisecond, false)
+	c.waitForAllAnswers([]*testbed.Answers{reader.StartLookup(volume, 0)}, "a", 2*time.Second)
+	c.waitForAllAnswers([]*testbed.Answers{reader.Watch(volume)}, "a", 2*time.Second)
+}
+
 // LookupBatch and Watcher.Next replace an answer by "unknown" if it runs out while it waits for the others.
 func TestAnswerOutlastsLargeBatch(t *testing.T) {
 	const batchDuration = 2 * time.Second

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // maxPushDelay is the time from a grant to the answer of a watch, if no datagram is lost.
@@ -67,6 +68,29 @@ func TestPushSurvivesFailureOfAnyMember(t *testing.T) {
 		c.Acceptors[index].Stop()
 		c.requirePush(timing.HedgeDelay)
 	}
+}
+
+func TestWatchIsPromptWithBothWaitMembersDown(t *testing.T) {
+	c := newWatchedCell(t)
+	for _, member := range c.members {
+		member.Stop()
+	}
+	c.RunFor(2 * leaseDuration)
+	var longest time.Duration
+	holder, standby, names := c.holder, c.standby, []string{"b", "a"}
+	for index, server := range []*testbed.Server{c.a, c.b, c.a, c.b, c.a, c.b} {
+		holder.Release()
+		longest = max(longest, c.RunUntilTrue("the watch names the new holder", maxAnswerGap, func() bool {
+			return c.answers.GetLastHolder() == names[index%2]
+		}))
+		holder, standby = standby, server.Acquire(volume)
+		c.RunFor(leaseDuration + renewInterval/6)
+	}
+	var err error
+	if longest > time.Second {
+		err = fmt.Errorf("the watch named a new holder after %s, expected at most 1s", longest)
+	}
+	testenv.ExpectFailure(t, 746, err)
 }
 
 func TestLostPushesAreRepeated(t *testing.T) {

@@ -57,6 +57,16 @@ func (c *cell) findResponsiveMembers() (responsive paxoslease.MemberSet) {
 	return responsive
 }
 
+// computeRoundTrip returns the round trip of the nearest member that has answered, or 0.
+func (c *cell) computeRoundTrip() (shortest time.Duration) {
+	for _, peer := range c.members {
+		if roundTrip := peer.RoundTrip(); roundTrip != 0 && (shortest == 0 || roundTrip < shortest) {
+			shortest = roundTrip
+		}
+	}
+	return shortest
+}
+
 // selectMember returns the member at index in the cycle of the eligible ones, which begins at firstMember.
 func (c *cell) selectMember(eligible paxoslease.MemberSet, index int) int {
 	skipCount := index % bits.OnesCount16(uint16(eligible))

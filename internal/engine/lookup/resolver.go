@@ -256,7 +256,12 @@ func (r *resolver) handleHeld(now clock.Instant, holder *remoteServer, message *
 	if r.confirmFlags.Has(wire.FlagDescribe) {
 		answer.Description = &TermDescription{Contact: holder.contact, Rank: reply.Position, Actions: reply.Flags}
 	}
-	if now >= answer.ValidUntil || (q.watched != nil && r.watches.isOutdated(now, answer)) {
+	// The distance alone can exceed a failover timeout. Such a holder is near its cell, whose round trip therefore does not count.
+	isLate := now >= answer.ValidUntil
+	if isLate && reply.Flags.Has(wire.FlagSuspendable) {
+		isLate = now >= answer.ValidUntil.Add(r.peers.getCell(r.config.Map.FindCell(q.ref)).computeRoundTrip())
+	}
+	if isLate || (q.watched != nil && r.watches.isOutdated(now, answer)) {
 		r.askCandidate(q, holder)
 		return
 	}
