@@ -170,6 +170,8 @@ func (f *fixture) getLastSent() sentEntry { return f.sent[len(f.sent)-1] }
 func (*fixture) OnLeaseEnded(clock.Instant)         {}
 func (*fixture) OnLeaseDeadline(clock.Instant)      {}
 func (*fixture) UpdateValidity(clock.Instant)       {}
+func (*fixture) HasLocalMajority() bool             { return false }
+func (*fixture) OnReported()                        {}
 func (*fixture) CountSuspensions() uint64           { return 0 }
 func (f *fixture) RestoreCoverage()                 { f.restoreCount++ }
 func (f *fixture) RevokeCoverage(now clock.Instant) { f.revokedAt = append(f.revokedAt, now) }

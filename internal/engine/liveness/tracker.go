@@ -28,6 +28,10 @@ type Listener interface {
 	FindNextTick() clock.Instant
 	// ProbeAcceptors must ask a few acceptors for a reply (F8).
 	ProbeAcceptors(now clock.Instant)
+	// HasLocalMajority reports whether the acceptors in the owner's rack are a majority of a cell in use (F8).
+	HasLocalMajority() bool
+	// OnReported is called when the owner learns of a report. The members take its standbys for failed until its next request.
+	OnReported()
 	// CountSuspensions returns how often a term has been suspended. The beacons tell the operators.
 	CountSuspensions() uint64
 }
@@ -60,6 +64,8 @@ type Tracker struct {
 	// revoked, so a fallback lasts until horizon has passed (F12).
 	horizon   clock.Instant
 	revokedAt clock.Instant
+	// reportedLapse is the latest lapse of whose report the owner knows.
+	reportedLapse clock.Instant
 	// holdDownAt is when a scheduled hold-down begins, or clock.Never.
 	holdDownAt clock.Instant
 	beacons    beaconSender
@@ -243,6 +249,10 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 	default:
 		t.extendLease(lease, deadline)
 	}
+	if reportedLapse > t.reportedLapse {
+		t.reportedLapse = reportedLapse
+		t.config.Listener.OnReported()
+	}
 	if now.Sub(message.SentAt) > timing.BeaconPeriod {
 		t.recordSlowMonitor(now)
 	}
@@ -252,13 +262,13 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 }
 
 // ObserveAcceptorReply handles the header of any other reply from an acceptor. One in the owner's own rack does not
-// show that the owner can reach the cells, unless the monitor is there too (F8).
+// show that the owner can reach the cells, unless the monitor or a cell's majority is there too (F8).
 func (t *Tracker) ObserveAcceptorReply(now clock.Instant, header *wire.Header) {
-	if t.state != StateAtRisk || header.SentAt < t.enteredAt {
+	if t.state != StateAtRisk || header.SentAt < t.enteredAt || now < t.findRiskStart() {
 		return
 	}
 	sender, isKnown := t.config.Map.FindAcceptor(placement.MemberID(wire.GetNodeID(header.Sender)))
-	if isKnown && (sender.Location != t.config.Location || sender.Location == t.beacons.monitor.Location) && now >= t.findRiskStart() {
+	if isKnown && (sender.Location != t.config.Location || sender.Location == t.beacons.monitor.Location || t.config.Listener.HasLocalMajority()) {
 		t.beginFallback(now)
 		t.recordSlowMonitor(now)
 	}

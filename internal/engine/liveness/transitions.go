@@ -18,8 +18,9 @@ func (t *Tracker) updateState(now clock.Instant) {
 	case StateMonitored, StateAtRisk:
 		if isAtRisk {
 			t.probeAcceptors(now)
-		} else {
+		} else if t.state == StateAtRisk {
 			t.enter(now, StateMonitored)
+			t.config.Listener.RestoreCoverage() // No round for coverage leaves in StateAtRisk.
 		}
 	case StateFallback:
 		if isAtRisk || !t.hasLease || !t.beacons.isOnTime(now) {

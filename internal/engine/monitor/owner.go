@@ -82,14 +82,14 @@ func (o *owner) observeBeacon(now clock.Instant, timeout time.Duration) {
 	o.dueAt = now.Add(timeout)
 }
 
-// observeIsolation shortens the timer instead of restarting it (F11). The owner itself states the lapse. After a
-// report the timer stays stopped, so a host that only transmits is reported once.
+// observeIsolation leaves the owner one round trip from its first isolated beacon (F11). The owner itself states the lapse.
+// After a report the timer stays stopped, so a host that only transmits is reported once.
 func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
 	switch {
 	case o.isDeregistered():
 		o.dueAt = now.Add(timeout) // Every owner is isolated until its first reply.
-	case o.dueAt != clock.Never:
-		o.dueAt = min(o.dueAt, now.Add(timing.IsolationReportDelay))
+	case o.state == stateLive && o.dueAt != clock.Never:
+		o.dueAt = now.Add(timing.IsolationReportDelay)
 	}
 	o.state = stateIsolated
 	o.lapsedAt = o.sentAt

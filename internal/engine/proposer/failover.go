@@ -136,4 +136,6 @@ func (f *failover) RestoreCoverage()                 { f.proposer.renewer.Restor
 func (f *failover) RevokeCoverage(now clock.Instant) { f.proposer.renewer.RevokeCoverage(now) }
 func (f *failover) FindNextTick() clock.Instant      { return f.proposer.sessions.FindNextTick() }
 func (f *failover) ProbeAcceptors(now clock.Instant) { f.proposer.sessions.ProbeAcceptors(now) }
+func (f *failover) HasLocalMajority() bool           { return f.proposer.sessions.HasLocalMajority() }
+func (f *failover) OnReported()                      { f.proposer.renewer.OnReported() }
 func (f *failover) CountSuspensions() uint64         { return f.proposer.renewer.Counters.Suspensions }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -91,6 +93,19 @@ func (t *Table) ProbeAcceptors(now clock.Instant) {
 		class := transport.Class(index % transport.ClassCount) // ECMP may route the ports differently.
 		t.config.Channel.SendPortProbe(now, peers[(t.config.Seed>>32+t.probeIndex)%uint64(len(peers))], class)
 	}
+}
+
+// HasLocalMajority implements liveness.Listener.
+func (t *Table) HasLocalMajority() bool {
+	return slices.ContainsFunc(t.cells, func(c *Cell) bool {
+		var local paxoslease.MemberSet
+		for member, s := range c.Members {
+			if acceptor, isKnown := t.clusterMap.FindAcceptor(placement.MemberID(s.Peer.Node)); isKnown && acceptor.Location == t.config.Location {
+				local.Add(member)
+			}
+		}
+		return c.useCount > 0 && c.Quorum.HasMajority(local)
+	})
 }
 
 // retryTimedOutPeers retransmits at once, because the terms may need every member before the next timeout.

@@ -134,6 +134,9 @@ func (r *Renewer) RevokeCoverage(now clock.Instant) {
 	r.table.sendHeartbeats()
 }
 
+// OnReported implements liveness.Listener.
+func (r *Renewer) OnReported() { r.table.sendHeartbeats() }
+
 // CountSuspendedTerms returns the number of terms that are suspended.
 func (r *Renewer) CountSuspendedTerms() int { return r.suspendedCount }
 

@@ -4,8 +4,9 @@ import "time"
 
 // Monitors.
 const (
-	// IsolationReportDelay lets an owner that has only just lost its liveness lease get the reply to one more beacon (F11).
-	IsolationReportDelay = 100 * time.Millisecond
+	// IsolationReportDelay lets an owner that has only just lost its liveness lease get the reply to one more beacon, at
+	// the promised round trip of 100 ms (F11).
+	IsolationReportDelay = 110 * time.Millisecond
 	// OverdueDelay is the silence after which an owner has missed a beacon (F9).
 	OverdueDelay = 200 * time.Millisecond
 	// ReportHoldDown lets the owners renew their terms after a mass silence or an overload, before they are reported (F9, F13).
