@@ -50,10 +50,12 @@ func (r *benchRun) startCommand(arguments ...string) *testenv.Process {
 	return testenv.StartProcess(r.t, exec.Command(argv[0], argv[1:]...))
 }
 
-// finish waits for process to exit with expectedCode and returns the report.
+// finish waits for process to exit with expectedCode and returns the report. Unless testenv.JudgesTiming, it judges only
+// safety and ends the test, because all counts of a report depend on the scenario's fixed instants.
 func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Report {
 	r.t.Helper()
-	if code := process.WaitForExit(runTimeout); code != expectedCode {
+	judgesOnlySafety := !testenv.JudgesTiming && expectedCode == exitPromisesHeld
+	if code := process.WaitForExit(runTimeout); code != expectedCode && (!judgesOnlySafety || code != exitViolation) {
 		r.t.Fatalf("exit code is %d, expected %d", code, expectedCode)
 	}
 	var report checker.Report
@@ -61,7 +63,21 @@ func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Re
 		r.t.Fatal(err)
 	}
 	r.t.Logf("handover_ms %v, takeover_lag_ms %v, suspension_ms %v, lookup_ms %v", report.HandoverMs, report.TakeoverLagMs, report.SuspensionMs, report.LookupMs)
+	if judgesOnlySafety {
+		r.checkSafety(report)
+		r.t.Skip("the ordinary build judges the rest")
+	}
 	return report
+}
+
+func (r *benchRun) checkSafety(report checker.Report) {
+	r.t.Helper()
+	timedChecks := []string{checker.GrantIn5s.String(), checker.ReleaseAtOnce.String(), checker.HealthyLeasesLost.String()}
+	for name, count := range report.Violations {
+		if count > 0 && !slices.Contains(timedChecks, name) {
+			r.t.Errorf("check %s has %d violations, expected 0", name, count)
+		}
+	}
 }
 
 func readFile(t *testing.T, path string) string {

@@ -86,7 +86,8 @@ func TestRanksAndTransferTargetsAreFollowed(t *testing.T) {
 func TestRanksAreFollowedInMassChangeUnderHeavyLoss(t *testing.T) {
 	t.Parallel()
 	var failures []error
-	for seed := range 20 {
+	// About 3.5% of the cases fail. Further seeds run until one has, so that no change of the datagrams hides the bug.
+	for seed := 0; seed < 20 || (seed < 200 && errors.Join(failures...) == nil); seed++ {
 		for name, ending := range termEndings {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
 				failures = append(failures, newCell(t).checkContests(300, 0.1, ending))

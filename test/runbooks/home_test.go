@@ -103,7 +103,7 @@ func (f *fleet) requireNoFalseVacancy(l *load) {
 		f.t.Errorf("volume list exited with code %d:\n%s", code, process.GetOutput())
 	}
 	for _, id := range l.volumes[handoverVolumeCount:] {
-		if _, rest, isListed := strings.Cut(process.GetOutput(), id.String()); isListed {
+		if _, rest, isListed := strings.Cut(process.GetOutput(), id.String()); isListed && (testenv.JudgesTiming || l.countExpiries() == 0) {
 			f.t.Errorf("a held volume is listed without a primary: %.40q", rest)
 			return
 		}

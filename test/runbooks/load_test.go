@@ -170,6 +170,12 @@ func (l *load) countEnd(lease *volease.Lease) {
 	}
 }
 
+func (l *load) countExpiries() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.expiredCount
+}
+
 func (l *load) waitUntilAllHeld() {
 	l.t.Helper()
 	pending := l.volumes
@@ -197,7 +203,7 @@ func (l *load) requireNoLeaseLost() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.t.Logf("%d grants, %d lookups, %d expired leases", l.grantCount, l.lookupCount, l.expiredCount)
-	if l.expiredCount > 0 || l.grantCount <= getVolumeCount() {
+	if (testenv.JudgesTiming && l.expiredCount > 0) || l.grantCount <= getVolumeCount() {
 		l.t.Fatalf("%d healthy leases were lost, with %d handovers", l.expiredCount, l.grantCount-getVolumeCount())
 	}
 }

@@ -23,6 +23,8 @@ type DelayMonitor struct {
 	// sampledAt has the time of the latest sample of each CPU.
 	sampledAt map[int]time.Time
 	delays    []hostDelay
+	// ignoresTiming is the opposite of JudgesTiming, except in the monitor's own test.
+	ignoresTiming bool
 }
 
 type hostDelay struct {
@@ -37,7 +39,7 @@ func StartDelayMonitor(t testing.TB) *DelayMonitor {
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		t.Fatal(err)
 	}
-	m := &DelayMonitor{sampledAt: map[int]time.Time{}}
+	m := &DelayMonitor{sampledAt: map[int]time.Time{}, ignoresTiming: !JudgesTiming}
 	var samplers sync.WaitGroup
 	t.Cleanup(samplers.Wait)
 	m.mutex.Lock()
@@ -100,6 +102,10 @@ func (m *DelayMonitor) RequireTimedPromise(t testing.TB, maxDelay time.Duration,
 		startedAt := time.Now()
 		violation := runTrial()
 		if violation == nil {
+			return
+		}
+		if m.ignoresTiming {
+			t.Logf("the race detector's build does not judge this: %v", violation)
 			return
 		}
 		delay := m.findLongestDelay(startedAt, time.Now())

@@ -181,7 +181,7 @@ func (c *cluster) expectFastTakeover(t *testing.T, runTrial func(*testing.T) (ta
 		var takeoverTime time.Duration
 		before := c.countBeacons(t)
 		t.Run("trial", func(t *testing.T) { takeoverTime = runTrial(t) })
-		if t.Logf("the takeover took %v", takeoverTime); takeoverTime <= maxTakeoverTime {
+		if t.Logf("the takeover took %v", takeoverTime); takeoverTime <= maxTakeoverTime || !testenv.JudgesTiming {
 			return
 		}
 		after := c.countBeacons(t)
