@@ -166,3 +166,26 @@ func TestKeyRotationCutsOffOmittedNodeOnlyIfForced(t *testing.T) {
 	f.runScript("volease hosts deploy acceptor p0r2; volease hosts deploy lookup v1")
 	f.runVolease(0, "3 of 3 ready", "status", "--wait", "1m", "--config=hosts/v1/lookup.yaml")
 }
+
+// Seven refused attempts have filled the files of the listed hosts. v1 still sends with key 1.
+func TestKeyRotationWithFullFilesKeepsKeyOfOmittedNode(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runScript(`for _ in 2 3 4 5 6 7 8; do volease key add; done
+		volease key use 8
+		volease key reader lookup --out cluster/reader.yaml
+		for host in $acceptors; do cp cluster/keyring.yaml hosts/$host; done
+		volease hosts deploy server s1 s2`)
+	f.restartAcceptors("p0r0", "p0r1", "p0r2")
+	f.requireHealthy()
+	l := f.startLoad("p0/r0")
+	f.runVolease(1, "still sends with an old key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "s2")
+	l.requireNoLeaseLost() // This includes a lookup by v1.
+}
+
+func TestForcedKeyRotationRevokesRunningAcceptor(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runVolease(1, "p0r2 did not answer, and still have old keys", "key", "rotate", "--force", "p0r0", "p0r1", "s1", "s2", "v1")
+	f.requireOnlyKey(2, "p0r0/keyring.yaml", "p0r1/keyring.yaml")
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +12,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-const drainRetryInterval = time.Second
+const (
+	drainRetryInterval = time.Second
+	resumeTimeout      = 10 * time.Second
+)
 
 func newHostsRestartCommand() *cobra.Command {
 	var wait time.Duration
@@ -20,7 +24,7 @@ func newHostsRestartCommand() *cobra.Command {
 		Use:   "restart acceptor|agent|controller HOST...",
 		Short: "Restart a systemd service on one host after another, without losing a lease",
 		Long: `Before it restarts an acceptor, it waits for "ok-to-stop HOST". Before it restarts an agent, it repeats
-"volease drain" there until every lease has moved. It stops at the first host that fails, with exit code 1.
+"volease drain" there until every lease has moved. It stops at the first host that fails, ends its drain, and exits with 1.
 Run one such command at a time. A lookup-only agent cannot be drained, so restart it with --force.`,
 		Args: requireKindAndHosts("acceptor", "agent", "controller"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -41,6 +45,9 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 				}
 				if err != nil {
 					fmt.Fprintln(command.ErrOrStderr(), "Not restarted:", control.JoinLimited(hosts[index:]))
+					if service == "agent" {
+						return errors.Join(err, resumeHost(command.Context(), host))
+					}
 					return err
 				}
 				if err := printHosts(command, "Restarted the "+service+" on", host); err != nil {
@@ -85,7 +92,14 @@ func drainHost(ctx context.Context, host string, standbyDelay, wait time.Duratio
 			return nil
 		}
 		if time.Since(start) >= wait {
-			return fmt.Errorf(`%w; start the missing standbys and repeat this command, or run "volease drain --resume" on that host`, err)
+			return fmt.Errorf("%w; start the missing standbys and repeat this command", err)
 		}
 	}
+}
+
+// resumeHost ends the drain of an agent that keeps running, also after an interruption. Otherwise it would be no standby.
+func resumeHost(ctx context.Context, host string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
+	defer cancel()
+	return remote.Run(ctx, host, "volease drain --resume")
 }

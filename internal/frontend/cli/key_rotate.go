@@ -26,7 +26,7 @@ has only the new key. After a failure or an interruption, run the command again.
 		RunE: func(command *cobra.Command, hosts []string) error { return runKeyRotate(command, hosts, &run) },
 	}
 	command.Flags().DurationVar(&run.Timeout, "wait", time.Minute, "wait for up to this `duration` for late nodes after each step")
-	command.Flags().BoolVar(&run.IsForced, "force", false, "cut off the servers and lookup clients that are not listed")
+	command.Flags().BoolVar(&run.IsForced, "force", false, "cut off the nodes that are not listed, if each cell keeps a majority")
 	markFlagExplicit(command, "force")
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/support/yamlfile"
 )
 
 // Request changes the files of one host. The zero value only reads them.
@@ -126,10 +127,15 @@ func resolvePath(path string) (string, error) {
 }
 
 func setPublicKey(directory, publicKey string) error {
+	const setting = "cluster_public_key"
 	editCount := 0
 	for _, path := range listHostFiles(directory) {
-		if node, err := config.Load(path); err == nil && node.ClusterPublicKey != "" {
-			if err := editConfig(path, "cluster_public_key", publicKey); err != nil {
+		node, err := config.Load(path)
+		if err != nil && hasSetting(path, setting) {
+			return err // Its node may be running, and would miss the key.
+		}
+		if err == nil && node.ClusterPublicKey != "" {
+			if err := editConfig(path, setting, publicKey); err != nil {
 				return err
 			}
 			editCount++
@@ -141,6 +147,12 @@ func setPublicKey(directory, publicKey string) error {
 	return nil
 }
 
+func hasSetting(path, key string) bool {
+	content, _ := os.ReadFile(path) // An unreadable file has none.
+	_, err := replaceSetting(string(content), key, "")
+	return err == nil
+}
+
 func editConfig(path, key, value string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -150,12 +162,16 @@ func editConfig(path, key, value string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if _, err := yamlfile.Parse(path, []byte(edited)); err != nil {
+		return fmt.Errorf("write %s on one line, and repeat the command: %w", key, err)
+	}
 	return atomicfile.Write(path, []byte(edited), configFileMode)
 }
 
-// replaceSetting keeps all other lines of content. It also replaces the continuation lines of the value.
+// replaceSetting keeps all other lines of content. It also replaces the continuation lines of the value, and the comments
+// between them.
 func replaceSetting(content, key, value string) (string, error) {
-	setting := regexp.MustCompile(`(?m)^\x{FEFF}?(` + key + ` *:[^\r\n]*(?:\r?\n +[^\s#][^\r\n]*)*)`).FindStringSubmatchIndex(content)
+	setting := regexp.MustCompile(`(?m)^\x{FEFF}?(` + key + ` *:[^\r\n]*(?:(?:\r?\n[ \t]*(?:#[^\r\n]*)?)*\r?\n +[^\s#][^\r\n]*)*)`).FindStringSubmatchIndex(content)
 	if setting == nil {
 		return "", fmt.Errorf("no line starts with %q", key+":")
 	}

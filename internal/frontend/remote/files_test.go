@@ -15,9 +15,10 @@ import (
 func TestSetPublicKeyKeepsTheRestOfTheFile(t *testing.T) {
 	oldKey, newKey := placement.Signer{1}.String(), placement.Signer{2}.String()
 	for name, file := range map[string]struct{ before, setting, after string }{
-		"plain":              {"schema: 1\n# cluster_public_key: example\n", "cluster_public_key: " + oldKey, "\n  # A comment\nname: s1\n"},
-		"BOM and CRLF":       {"\uFEFF", "cluster_public_key : '" + oldKey + "'", "\r\nschema: 1\r\n"},
-		"continuation lines": {"schema: 1\n", "cluster_public_key:\n  " + oldKey + ",\n  " + oldKey, "\nname: s1"},
+		"plain":                    {"schema: 1\n# cluster_public_key: example\n", "cluster_public_key: " + oldKey, "\n  # A comment\nname: s1\n"},
+		"BOM and CRLF":             {"\uFEFF", "cluster_public_key : '" + oldKey + "'", "\r\nschema: 1\r\n"},
+		"comment before the value": {"schema: 1\n", "cluster_public_key:\n  # A comment\n\n  " + oldKey, "\n\n# Another\nname: s1"},
+		"continuation lines":       {"schema: 1\n", "cluster_public_key:\n  " + oldKey + ",\n  " + oldKey, "\nname: s1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "server.yaml")
@@ -32,6 +33,18 @@ func TestSetPublicKeyKeepsTheRestOfTheFile(t *testing.T) {
 				t.Errorf("the file has %q (error %v), expected %q", actual, err, expected)
 			}
 		})
+	}
+}
+
+func TestSetPublicKeyNamesInvalidConfiguration(t *testing.T) {
+	directory, content := t.TempDir(), "schema: 1\ncluster_public_key: "+placement.Signer{1}.String()+"\n"
+	for name, addition := range map[string]string{"acceptor.yaml": "", "server.yaml": "nmae: s1\n"} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content+addition), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := Apply(t.Context(), directory, Request{PublicKey: placement.Signer{2}.String()}); err == nil || !strings.Contains(err.Error(), "server.yaml:3") {
+		t.Errorf("Apply returned %v, expected an error that names line 3 of server.yaml", err)
 	}
 }
 

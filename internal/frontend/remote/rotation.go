@@ -17,7 +17,9 @@ type Rotation struct {
 	// NewKeyring is the members' keyring at the end.
 	NewKeyring *keyring.Keyring
 
-	fleet Fleet
+	// currentKeyring is the admin host's at the start.
+	currentKeyring *keyring.Keyring
+	fleet          Fleet
 	// keyFiles is indexed like the result of applyEverywhere.
 	keyFiles [][]KeyFile
 }
@@ -38,7 +40,7 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, m *pl
 	if !slices.ContainsFunc(keyFiles[len(fleet.Hosts)], func(file KeyFile) bool { return file.Path == keyringPath }) {
 		return nil, fmt.Errorf("no configuration in %s names the keyring %s", fleet.Directory, keyringPath)
 	}
-	r, highestID := &Rotation{fleet: fleet, keyFiles: keyFiles}, uint32(0)
+	r, highestID := &Rotation{currentKeyring: keys, fleet: fleet, keyFiles: keyFiles}, uint32(0)
 	for index, host := range append(slices.Clone(fleet.Hosts), "this host") {
 		if r.keyFiles[index], err = selectKeyFiles(keyFiles[index], keys, m); err != nil {
 			return nil, fmt.Errorf("%s: %w", host, err)
@@ -75,18 +77,35 @@ func selectKeyFiles(files []KeyFile, keys *keyring.Keyring, m *placement.Map) (s
 	return selected, nil
 }
 
+// findPreparation returns nil unless earlier attempts have filled a file. It then returns the rotation to the newest key that
+// all files have. Only its check shows that no omitted node still sends with a key that must make room.
+func (r *Rotation) findPreparation() (*Rotation, error) {
+	files := slices.Concat(r.keyFiles...)
+	fullIndex := slices.IndexFunc(files, func(file KeyFile) bool { return len(file.Keys.Keys) == keyring.MaxKeyCount })
+	if fullIndex < 0 {
+		return nil, nil
+	}
+	for _, key := range slices.Backward(r.currentKeyring.Keys) {
+		common := *r.currentKeyring
+		common.PrimaryID, common.Keys = key.ID, []keyring.Key{key}
+		lacksKey := func(file KeyFile) bool {
+			derived, err := common.DeriveFor(file.Keys)
+			return err != nil || !slices.Contains(file.Keys.Keys, derived.Keys[0])
+		}
+		if !slices.ContainsFunc(files, lacksKey) {
+			return &Rotation{NewKeyring: &common, fleet: r.fleet, keyFiles: r.keyFiles}, nil
+		}
+	}
+	return nil, fmt.Errorf(`%s has the maximum of %d keys, and no key is in all files; run "volease hosts deploy" for the outdated hosts`,
+		files[fullIndex].Path, keyring.MaxKeyCount)
+}
+
 // AddKey makes every file accept the new key.
 func (r *Rotation) AddKey(ctx context.Context) error {
-	isPrimary := map[uint32]bool{}
-	for _, file := range slices.Concat(r.keyFiles...) {
-		isPrimary[file.Keys.PrimaryID] = true
-	}
 	return r.editFiles(ctx, func(keys *keyring.Keyring, newKey keyring.Key) {
-		// Interrupted rotations can fill a file.
-		if index := slices.IndexFunc(keys.Keys, func(key keyring.Key) bool { return !isPrimary[key.ID] }); index >= 0 && len(keys.Keys) == keyring.MaxKeyCount {
-			keys.Keys = slices.Delete(keys.Keys, index, index+1)
+		if !slices.Contains(keys.Keys, newKey) {
+			keys.Keys = append(keys.Keys, newKey)
 		}
-		keys.Keys = append(keys.Keys, newKey)
 	})
 }
 
@@ -110,9 +129,7 @@ func (r *Rotation) editFiles(ctx context.Context, edit func(keys *keyring.Keyrin
 			}
 			next := *file.Keys
 			next.Keys = slices.Clone(next.Keys)
-			if edit(&next, derived.Keys[0]); len(next.Keys) > keyring.MaxKeyCount {
-				return fmt.Errorf("%s has the maximum of %d keys, and each is the primary key of some host", file.Path, keyring.MaxKeyCount)
-			}
+			edit(&next, derived.Keys[0])
 			requests[index].KeyChanges = append(requests[index].KeyChanges, KeyChange{Path: file.Path, Previous: file.Keys, Next: &next})
 			files[fileIndex].Keys = &next
 		}

@@ -26,7 +26,7 @@ type RotationRun struct {
 	Map       *placement.Map
 	// Timeout limits the wait after each step.
 	Timeout time.Duration
-	// IsForced cuts off the servers and lookup clients that do not get the new key.
+	// IsForced cuts off the nodes that do not get the new key.
 	IsForced bool
 	// OnProgress gets a description of each completed step.
 	OnProgress func(description string)
@@ -39,24 +39,20 @@ type RotationRun struct {
 
 // Run returns nil only if every acceptor has only the new key, or will load only that.
 func (r *RotationRun) Run(ctx context.Context) error {
-	var survey control.Survey
-	for _, step := range []struct {
-		editFiles   func(context.Context) error
-		check       func(survey control.Survey, editedAt time.Time) error
-		description string
-	}{
-		{r.AddKey, r.checkKeyIsAccepted, "The acceptors and the listed hosts accept key %d."},
-		{r.UseKey, r.checkOldKeysAreUnused, "They send with key %d."},
-		{r.RemoveOldKeys, r.checkOldKeysAreRemoved, "The acceptors refuse all keys but key %d."},
-	} {
-		err := step.editFiles(ctx)
-		if err == nil {
-			survey, err = r.waitForSurvey(ctx, step.check)
+	preparation, err := r.findPreparation()
+	if err != nil {
+		return err
+	}
+	if preparation != nil {
+		run := *r
+		run.Rotation = preparation
+		if _, err := run.runSteps(ctx); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("the rotation is incomplete, and is safe to repeat: %w", err)
-		}
-		r.OnProgress(fmt.Sprintf(step.description, r.NewKeyring.PrimaryID))
+	}
+	survey, err := r.runSteps(ctx)
+	if err != nil {
+		return err
 	}
 	var omittedNames []string
 	for index, acceptor := range survey.Map.Acceptors {
@@ -68,6 +64,27 @@ func (r *RotationRun) Run(ctx context.Context) error {
 		return fmt.Errorf(`%s did not answer, and still have old keys; run "volease hosts deploy acceptor" for each that returns`, control.JoinLimited(omittedNames))
 	}
 	return nil
+}
+
+func (r *RotationRun) runSteps(ctx context.Context) (survey control.Survey, err error) {
+	for _, step := range []struct {
+		editFiles   func(context.Context) error
+		check       func(survey control.Survey, editedAt time.Time) error
+		description string
+	}{
+		{r.AddKey, r.checkKeyIsAccepted, "The acceptors and the listed hosts accept key %d."},
+		{r.UseKey, r.checkOldKeysAreUnused, "They send with key %d."},
+		{r.RemoveOldKeys, r.checkOldKeysAreRemoved, "The acceptors refuse all keys but key %d."},
+	} {
+		if err = step.editFiles(ctx); err == nil {
+			survey, err = r.waitForSurvey(ctx, step.check)
+		}
+		if err != nil {
+			return survey, fmt.Errorf("the rotation is incomplete, and is safe to repeat: %w", err)
+		}
+		r.OnProgress(fmt.Sprintf(step.description, r.NewKeyring.PrimaryID))
+	}
+	return survey, nil
 }
 
 func (r *RotationRun) waitForSurvey(ctx context.Context, check func(control.Survey, time.Time) error) (control.Survey, error) {
@@ -89,13 +106,14 @@ func (r *RotationRun) waitForSurvey(ctx context.Context, check func(control.Surv
 }
 
 // checkAcceptors requires isDone of each acceptor that answers, and answers from a majority of each cell.
-func checkAcceptors(survey control.Survey, failure string, isDone func(control.Status) bool) error {
+func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDone func(control.Status) bool) error {
 	var pendingNames []string
 	hasAnswered := map[placement.MemberID]bool{}
 	for index, acceptor := range survey.Map.Acceptors {
 		status := survey.Statuses[index]
 		hasAnswered[acceptor.ID] = status.Err == nil
-		if errors.Is(status.Err, control.ErrUnauthenticated) || status.Err == nil && !isDone(status.Value) {
+		isCutOff := r.IsForced && !r.CoversAcceptor(acceptor.Name)
+		if (errors.Is(status.Err, control.ErrUnauthenticated) && !isCutOff) || status.Err == nil && !isDone(status.Value) {
 			pendingNames = append(pendingNames, acceptor.Name)
 		}
 	}
@@ -111,7 +129,7 @@ func checkAcceptors(survey control.Survey, failure string, isDone func(control.S
 }
 
 func (r *RotationRun) checkKeyIsAccepted(survey control.Survey, editedAt time.Time) error {
-	err := checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true })
+	err := r.checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true })
 	var serverNames []string
 	for _, server := range survey.Fleet.Servers {
 		if !r.IsForced && !slices.Contains(survey.Map.DeniedServers, server.Name) {
@@ -148,7 +166,7 @@ func (r *RotationRun) checkOldKeysAreUnused(survey control.Survey, editedAt time
 		}
 	}
 	r.oldKeyCounts = counts
-	err := checkAcceptors(survey, "do not send with the new key", func(status control.Status) bool { return status.PrimaryKeyID == r.NewKeyring.PrimaryID })
+	err := r.checkAcceptors(survey, "do not send with the new key", func(status control.Status) bool { return status.PrimaryKeyID == r.NewKeyring.PrimaryID })
 	switch {
 	case err != nil:
 		return err
@@ -159,5 +177,5 @@ func (r *RotationRun) checkOldKeysAreUnused(survey control.Survey, editedAt time
 }
 
 func (r *RotationRun) checkOldKeysAreRemoved(survey control.Survey, _ time.Time) error {
-	return checkAcceptors(survey, "still accept an old key", func(status control.Status) bool { return len(status.KeyIDs) == 1 })
+	return r.checkAcceptors(survey, "still accept an old key", func(status control.Status) bool { return len(status.KeyIDs) == 1 })
 }
