@@ -2,8 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -87,41 +85,6 @@ type unixListener struct {
 func (l *unixListener) Close() error {
 	defer func() { _ = atomicfile.UnlockAndClose(l.lock) }()
 	return l.Listener.Close()
-}
-
-// TLSFiles names the PEM files of a TCP listener.
-type TLSFiles struct {
-	Certificate string
-	Key         string
-	// ClientCA holds the authorities whose client certificates are accepted.
-	ClientCA string
-}
-
-// ListenTLS listens on a TCP address and requires mutual TLS.
-func ListenTLS(address string, files TLSFiles) (net.Listener, error) {
-	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
-	if err != nil {
-		return nil, fmt.Errorf("load certificate %s and key %s: %w", files.Certificate, files.Key, err)
-	}
-	authorityPEM, err := os.ReadFile(files.ClientCA)
-	if err != nil {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("client CA file %s has no PEM certificate", files.ClientCA)
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return tls.NewListener(listener, &tls.Config{
-		Certificates: []tls.Certificate{certificate},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    authorities,
-		MinVersion:   tls.VersionTLS12,
-		NextProtos:   []string{"h2", "http/1.1"},
-	}), nil
 }
 
 // getPeerPID returns 0 unless connection is a Unix socket whose peer is visible in this PID namespace.

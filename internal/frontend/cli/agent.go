@@ -96,6 +96,9 @@ func runAgent(command *cobra.Command, options agentOptions) error {
 	defer monitor.Close()
 	finishStartup()
 	for _, listener := range listeners {
+		if tlsListener, isTLS := listener.(*agent.TLSListener); isTLS {
+			go tlsListener.ReloadFiles(command.Context(), logger)
+		}
 		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
 	}
 	return service.Serve(command.Context(), listeners)

@@ -89,8 +89,8 @@ func testMutualTLS(t *testing.T, c *cluster) {
 	address := testenv.FindFreeAddress(t)
 	server, serverFile := createCertificate(t, address.Addr())
 	trusted, trustedFile := createCertificate(t, address.Addr())
-	untrusted, _ := createCertificate(t, address.Addr())
-	c.startAgent(t, "a", "--tcp-listen", address.String(),
+	untrusted, untrustedFile := createCertificate(t, address.Addr())
+	a := c.startAgent(t, "a", "--tcp-listen", address.String(),
 		"--tls-cert-file", serverFile, "--tls-key-file", serverFile, "--tls-client-ca-file", trustedFile)
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Leaf)
@@ -113,6 +113,20 @@ func testMutualTLS(t *testing.T, c *cluster) {
 	if _, err := acquireLease("http"); err == nil {
 		t.Error("a client without TLS was accepted")
 	}
+
+	requireNoError(t, os.Remove(serverFile))
+	a.WaitForOutput("keeping the previous TLS files", testTimeout)
+	_, err = acquireLease("https", trusted)
+	requireNoError(t, err)
+	renewed, renewedFile := createCertificate(t, address.Addr())
+	requireNoError(t, os.Rename(renewedFile, serverFile))
+	requireNoError(t, os.Rename(untrustedFile, trustedFile))
+	roots = x509.NewCertPool()
+	roots.AddCert(renewed.Leaf)
+	testenv.WaitUntil(t, testTimeout, "the agent uses the renewed certificate and the new authority", func() bool {
+		_, err := acquireLease("https", untrusted)
+		return err == nil
+	})
 }
 
 func expectCode(t *testing.T, err error, expected connect.Code, substring string) {
