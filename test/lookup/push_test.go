@@ -70,12 +70,41 @@ func TestPushSurvivesFailureOfAnyMember(t *testing.T) {
 	}
 }
 
+func TestWatchIsPromptWithoutFault(t *testing.T) {
+	if err := newWatchedCell(t).checkHandoverDelays(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWatchIsPromptWithBothWaitMembersDown(t *testing.T) {
 	c := newWatchedCell(t)
 	for _, member := range c.members {
 		member.Stop()
 	}
 	c.RunFor(2 * leaseDuration)
+	testenv.ExpectFailure(t, 746, c.checkHandoverDelays())
+}
+
+func TestWatchFromPartitionIsPromptAfterIt(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	c := &watchedCell{cell: &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}, vm: bed.AddReader("vm")}
+	c.holder, c.standby = c.holdSteadily(), c.b.Acquire(volume)
+	registrations := c.Block(isRegistration)
+	c.answers = c.vm.Watch(volume)
+	registrations.WaitForMatch(2 * renewInterval)
+	c.RunFor(time.Millisecond)
+	registrations.Remove()
+	partition := c.Block(from(c.vm), func(packet testbed.Packet) bool {
+		return slices.ContainsFunc(registrations.Packets, func(lost testbed.Packet) bool { return lost.To == packet.To })
+	})
+	c.RunFor(2 * leaseDuration)
+	partition.Remove()
+	c.RunFor(3 * leaseDuration)
+	testenv.ExpectFailure(t, 870, c.checkHandoverDelays())
+}
+
+// checkHandoverDelays hands the lease over at several phases of the relay's rounds.
+func (c *watchedCell) checkHandoverDelays() error {
 	var longest time.Duration
 	holder, standby, names := c.holder, c.standby, []string{"b", "a"}
 	for index, server := range []*testbed.Server{c.a, c.b, c.a, c.b, c.a, c.b} {
@@ -86,11 +115,10 @@ func TestWatchIsPromptWithBothWaitMembersDown(t *testing.T) {
 		holder, standby = standby, server.Acquire(volume)
 		c.RunFor(leaseDuration + renewInterval/6)
 	}
-	var err error
 	if longest > time.Second {
-		err = fmt.Errorf("the watch named a new holder after %s, expected at most 1s", longest)
+		return fmt.Errorf("the watch named a new holder after %s, expected at most 1s", longest)
 	}
-	testenv.ExpectFailure(t, 746, err)
+	return nil
 }
 
 func TestLostPushesAreRepeated(t *testing.T) {
