@@ -64,8 +64,8 @@ func runOKToStop(command *cobra.Command, selectors []string, wait time.Duration)
 	if err != nil {
 		return err
 	}
-	if view.client.Keyring.IsReadOnly() {
-		return newUsageError("keyring_file %s is a read-only credential, which cannot probe the acceptors' renewal ports", view.settings.KeyringFile)
+	if !view.client.Keyring.IsMember() {
+		return newUsageError("keyring_file %s is a read-only credential or a server credential; ok-to-stop needs the members' keyring", view.settings.KeyringFile)
 	}
 	var result okToStopResult
 	var unmatched []string

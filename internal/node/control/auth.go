@@ -36,6 +36,8 @@ type requestAuth struct {
 type exchange struct {
 	auth   requestAuth
 	secret [32]byte
+	// sender is set by verifyRequest.
+	sender credential
 }
 
 // signRequest sets requestAuthHeader, using the primary key of keys.
@@ -73,13 +75,13 @@ func verifyRequest(request *http.Request, keys *keyring.Keyring) (exchange, erro
 	if !found {
 		return exchange{}, ErrUnauthenticated
 	}
-	secrets := [][32]byte{key.Secret}
-	if id := received.auth.CredentialID; id != 0 {
-		// Both kinds of credential may only read, so the request does not tell them apart.
-		secrets = [][32]byte{keyring.DeriveReaderSecret(key.Secret, id), keyring.DeriveServerSecret(key.Secret, id)}
+	id := received.auth.CredentialID
+	secrets := map[credential][32]byte{{}: key.Secret}
+	if id != 0 { // Only the MAC tells the two kinds of credential apart.
+		secrets = map[credential][32]byte{{id, false}: keyring.DeriveReaderSecret(key.Secret, id), {id, true}: keyring.DeriveServerSecret(key.Secret, id)}
 	}
-	for _, secret := range secrets {
-		received.secret = secret
+	for sender, secret := range secrets {
+		received.sender, received.secret = sender, secret
 		expected := received.computeRequestMAC(request, keys.ClusterID)
 		if hmac.Equal(expected[:], received.auth.MAC[:]) {
 			return received, nil

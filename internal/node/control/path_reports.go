@@ -16,6 +16,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
@@ -73,8 +74,8 @@ func (c Client) addPathReports(ctx context.Context, survey *Survey) {
 			survey.Statuses[index] = Result[Status]{Err: result.Err}
 		}
 		for _, report := range result.Value {
-			if slices.Contains(survey.Map.DeniedServers, report.Client) {
-				continue // The members drop its datagrams on purpose.
+			if survey.Map.IsServerDenied(report.Client) {
+				continue // The acceptor's map may be older.
 			}
 			for _, failure := range report.Failures {
 				failures[failure.Member] = append(failures[failure.Member], ClientFailure{report.Client, failure.Ports, report.Age})
@@ -98,7 +99,13 @@ func (c Client) addPathReports(ctx context.Context, survey *Survey) {
 // pathReportTable holds the reports that an acceptor has received.
 type pathReportTable struct {
 	mutex   sync.Mutex
-	reports map[wire.NodeID]receivedPathReport
+	reports map[reportSource]receivedPathReport
+}
+
+// reportSource includes the credential, so that no sender can replace the report of another.
+type reportSource struct {
+	sender  credential
+	process wire.NodeID
 }
 
 type receivedPathReport struct {
@@ -107,24 +114,39 @@ type receivedPathReport struct {
 }
 
 func (t *pathReportTable) removeExpired(now time.Time) {
-	maps.DeleteFunc(t.reports, func(_ wire.NodeID, report receivedPathReport) bool { return now.After(report.expiry) })
+	maps.DeleteFunc(t.reports, func(_ reportSource, report receivedPathReport) bool { return now.After(report.expiry) })
 }
 
-// ListPathReports returns the unexpired reports that clients have sent to this acceptor.
+// evictFor makes room for a report of sender at the expense of the credential with the most reports, unless that is sender.
+func (t *pathReportTable) evictFor(sender credential) {
+	counts, largest := map[credential]int{}, reportSource{sender: sender}
+	for source := range t.reports {
+		if counts[source.sender]++; counts[source.sender] > counts[largest.sender] {
+			largest = source
+		}
+	}
+	if counts[largest.sender] > counts[sender] {
+		delete(t.reports, largest)
+	}
+}
+
+// ListPathReports returns the unexpired reports that clients have sent to this acceptor. It omits those of denied servers,
+// whose datagrams the members drop on purpose.
 func (h *Handler) ListPathReports() (reports []PathReport) {
-	t, now := &h.pathReports, time.Now()
+	t, now, m := &h.pathReports, time.Now(), h.backend.GetSignedMap().Map
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeExpired(now)
 	for _, report := range t.reports {
-		report.Age = now.Sub(report.receivedAt)
-		reports = append(reports, report.PathReport)
+		if report.Age = now.Sub(report.receivedAt); m != nil && !m.IsServerDenied(report.Client) {
+			reports = append(reports, report.PathReport)
+		}
 	}
 	return reports
 }
 
-func (h *Handler) servePathReport(body []byte) error {
-	report, err := decodePathReport(body)
+func (h *Handler) servePathReport(body []byte, sender credential) error {
+	report, err := decodePathReport(body, sender)
 	if err != nil {
 		return err
 	}
@@ -132,25 +154,28 @@ func (h *Handler) servePathReport(body []byte) error {
 	if m == nil {
 		return errors.New("the acceptor has no map")
 	}
-	t, now := &h.pathReports, time.Now()
+	t, now, source := &h.pathReports, time.Now(), reportSource{sender, report.Process}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if delete(t.reports, report.Process); len(report.Failures) == 0 {
+	if delete(t.reports, source); len(report.Failures) == 0 {
 		return nil
 	}
 	if len(t.reports) == maxPathReportCount {
-		if t.removeExpired(now); len(t.reports) == maxPathReportCount {
+		t.removeExpired(now)
+	}
+	if len(t.reports) == maxPathReportCount {
+		if t.evictFor(sender); len(t.reports) == maxPathReportCount {
 			return fmt.Errorf("the acceptor already has %d path reports", maxPathReportCount)
 		}
 	}
 	if t.reports == nil {
-		t.reports = map[wire.NodeID]receivedPathReport{}
+		t.reports = map[reportSource]receivedPathReport{}
 	}
-	t.reports[report.Process] = receivedPathReport{report, now, now.Add(ComputePathReportLifetime(m))}
+	t.reports[source] = receivedPathReport{report, now, now.Add(ComputePathReportLifetime(m))}
 	return nil
 }
 
-func decodePathReport(body []byte) (PathReport, error) {
+func decodePathReport(body []byte, sender credential) (PathReport, error) {
 	var report PathReport
 	if err := json.Unmarshal(body, &report); err != nil {
 		return report, fmt.Errorf("decode the path report: %w", err)
@@ -158,6 +183,12 @@ func decodePathReport(body []byte) (PathReport, error) {
 	hasTooManyPorts := func(failure wire.PathFailure) bool { return len(failure.Ports) > transport.ClassCount }
 	if len(report.Client) > wire.MaxNameLength || len(report.Failures) > maxPathFailureCount || slices.ContainsFunc(report.Failures, hasTooManyPorts) {
 		return report, fmt.Errorf("the path report exceeds %d bytes of name, %d members or %d ports each", wire.MaxNameLength, maxPathFailureCount, transport.ClassCount)
+	}
+	switch {
+	case sender.isServer && keyring.ComputeServerID(report.Client) != sender.id:
+		return report, fmt.Errorf("the path report names %q, but the credential belongs to another server", report.Client)
+	case !sender.isServer && sender.id != 0 && keyring.ComputeReaderID(report.Client) != sender.id:
+		report.Client = "reader " + report.Client // Hosts may share a read-only credential. No server's name has a space.
 	}
 	report.Client = SanitizeName(report.Client)
 	return report, nil

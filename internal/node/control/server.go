@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -26,9 +25,6 @@ import (
 
 // maxConnectionCount limits both the connections that have authenticated and the others.
 const maxConnectionCount = 512
-
-// credentialPaths are the POST endpoints that every credential may call. They change no lease and no map.
-var credentialPaths = []string{recoveryPassPath, pathReportsPath}
 
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
@@ -94,7 +90,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {
-		response, err = h.serveRequest(request, received.auth)
+		response, err = h.serveRequest(request, received.auth, received.sender)
 	}
 	statusCode := http.StatusOK
 	switch {
@@ -115,9 +111,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // serveRequest handles a request with an authentic header, which anybody may have recorded. It protects the connection
 // from eviction only if the header is new, and for a small request only once its body is complete.
-func (h *Handler) serveRequest(request *http.Request, auth requestAuth) ([]byte, error) {
-	if auth.CredentialID != 0 && request.Method != http.MethodGet && !slices.Contains(credentialPaths, request.URL.Path) {
-		return nil, errors.New("the credential is read-only")
+func (h *Handler) serveRequest(request *http.Request, auth requestAuth, sender credential) ([]byte, error) {
+	if err := h.checkPermission(request, sender); err != nil {
+		return nil, err
 	}
 	if !h.nonces.addNonce(auth.Nonce) {
 		return nil, ErrUnauthenticated
@@ -130,7 +126,7 @@ func (h *Handler) serveRequest(request *http.Request, auth requestAuth) ([]byte,
 		return nil, err
 	}
 	connlimit.TryProtect(request.Context())
-	response, err := h.dispatch(request, body)
+	response, err := h.dispatch(request, body, sender)
 	if len(response) > maxMessageSize {
 		err = protectConnection(request.Context())
 	}
@@ -155,7 +151,7 @@ func readBody(request *http.Request, auth requestAuth, maxSize int64) ([]byte, e
 	return body, nil
 }
 
-func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
+func (h *Handler) dispatch(request *http.Request, body []byte, sender credential) ([]byte, error) {
 	ctx := request.Context()
 	switch request.Method + " " + request.URL.Path {
 	case "GET " + mapPath:
@@ -185,7 +181,7 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 	case "GET " + pathReportsPath:
 		return json.Marshal(h.ListPathReports())
 	case "POST " + pathReportsPath:
-		return nil, h.servePathReport(body)
+		return nil, h.servePathReport(body, sender)
 	case "POST " + recoveryPassPath:
 		return nil, h.serveRecoveryPass(ctx, body)
 	case "POST " + reachPath:
