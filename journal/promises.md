@@ -216,7 +216,7 @@ They replace 25 and 51.
 | # | Promise | Source | Check |
 | --- | --- | --- | --- |
 | 119 | P1, P2, P6, P9 and the order of tokens hold during and after a move, whatever fails. | moves.md; membership.md, V1 to V6 | Recorded; `TestRandomMovesAndFaults` |
-| 120 | A moved volume keeps its ID, holder, token and generation. | moves.md | Recorded; `test/moves`. [Bug 612](bugs/open/bug-612-failed-disks-during-change.md) misses it. |
+| 120 | A moved volume keeps its ID, holder, token and generation. | moves.md | Recorded; `test/moves`. [Bug 612](bugs/fixed/bug-612-failed-disks-during-change.md) missed it. |
 | 121 | `volume move` exits with 0 only when all volumes have arrived. They then survive the loss of their old pod, also for a client that starts only then. | moves.md | Recorded; `test/moves` |
 | 122 | A move takes up to six restart waits, however many volumes it has. | `volume move --help` | `TestTenThousandVolumesMoveInTwoMinutes`. It is missed with 4 s leases: moves took 27 to 42 s. |
 | 123 | The controller continues an interrupted move. The command can be repeated, and a move back undoes it. | moves.md | Recorded; `TestControllerCrashAtEveryStepKeepsHolder`, `TestMoveIsRevertedAtEveryStep` |

@@ -1,7 +1,7 @@
 # Independent check of moves, remote handovers, key rotation and the upgrade
 
 A checker (a model) that wrote none of the code recorded real clients, and judged the record against [the promises](../promises.md#moves-remote-handovers-and-the-fleets-commands).
-It found no two holders, no stale answer and no grant to a stale copy. It found one bug that ends leases, [612](../bugs/open/bug-612-failed-disks-during-change.md).
+It found no two holders, no stale answer and no grant to a stale copy. It found one bug that ends leases, [612](../bugs/fixed/bug-612-failed-disks-during-change.md).
 
 ## Method
 

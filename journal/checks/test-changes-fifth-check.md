@@ -10,7 +10,7 @@ and the earlier ones that the tables name. It wrote the corrections itself, so n
 | `TestFastFailover/faults` of the agent | Two late beacons at any time, on the cluster that all cases share, lifted the limit of 1.5 s for every later case. A run could pass without one judged takeover. | Only the late beacons of a slow trial count. They make it void, and one of six trials must meet the limit. |
 | `TestDeadHolderDoesNotHideOthersInBatch` | A host delay also voided a lookup that named the closed client, which is a wrong answer. | That is fatal in any trial. |
 | [Bug 203](../bugs/fixed/bug-203-lookup-names-ended-agent-lease.md) | Its test was deleted. The bug is still fixed, but a mutant that brings it back passed all unit tests of the agent. | The test is restored, and detects that mutant. |
-| [Bug 237](../bugs/fixed/bug-237-stalled-disk-blocks-next-map.md) | Its test was replaced by one of the opposite rule, and **the product loses leases again**. | [Bug 612](../bugs/open/bug-612-failed-disks-during-change.md), which is open. |
+| [Bug 237](../bugs/fixed/bug-237-stalled-disk-blocks-next-map.md) | Its test was replaced by one of the opposite rule, and **the product loses leases again**. | [Bug 612](../bugs/fixed/bug-612-failed-disks-during-change.md). |
 
 ## Repeated trials are less strict for intermittent bugs
 

@@ -55,8 +55,10 @@ type member struct {
 	keeper *tokenfloor.Keeper
 	// isCutOff makes its TCP port unreachable.
 	isCutOff bool
-	// hasFailedDisk keeps it from storing, and so from enforcing, any further map.
+	// hasFailedDisk keeps stored at its value, and the member from replying to the controller.
 	hasFailedDisk bool
+	// stored is the state with which it restarts.
+	stored consensus.State
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -78,7 +80,7 @@ func newCluster(t *testing.T) *cluster {
 	c.requireNoError(err)
 	c.Map, c.chain = started, []placement.SignedMap{{Map: started, Document: placement.SignMap(started, c.signingKey)}}
 	for _, a := range c.Acceptors {
-		c.members = append(c.members, &member{Acceptor: a, state: consensus.State{DirectoryID: started.GetState(a.GetID()).DirectoryID, Current: c.chain[0]}})
+		c.members = append(c.members, &member{Acceptor: a, stored: consensus.State{DirectoryID: started.GetState(a.GetID()).DirectoryID, Current: c.chain[0]}})
 	}
 	c.restartMembers(c.members...)
 	c.restartController()
@@ -106,7 +108,7 @@ func (m *member) isReachable() bool { return m.IsRunning() && !m.isCutOff }
 func (c *cluster) restartMembers(members ...*member) {
 	newest := c.Map
 	for _, m := range members {
-		c.Map = m.state.Current.Map
+		m.state, c.Map = m.stored, m.stored.Current.Map
 		m.Restart()
 		m.drain = consensus.Drain{}
 		m.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
@@ -163,7 +165,7 @@ func (c *cluster) Send(acceptors []placement.Acceptor, request consensus.Request
 	isDone := false
 	for _, acceptor := range acceptors {
 		m := c.findMember(acceptor.Address)
-		if !m.isReachable() || m.hasFailedDisk {
+		if !m.isReachable() {
 			continue
 		}
 		previous := m.state.Current.Map
@@ -171,7 +173,10 @@ func (c *cluster) Send(acceptors []placement.Acceptor, request consensus.Request
 		if m.state, _, reply = m.state.HandleRequest(m.GetID(), placement.DerivePublicKey(c.signingKey), request); m.state.Current.Map != previous {
 			m.enforceMap()
 		}
-		if request.Phase == c.crashPhase {
+		if m.hasFailedDisk {
+			continue
+		}
+		if m.stored = m.state; request.Phase == c.crashPhase {
 			c.crashPhase = ""
 			return errControllerCrashed
 		}
@@ -189,6 +194,12 @@ func (c *cluster) Observe(clusterMap *placement.Map) (controller.Observation, er
 			continue
 		}
 		report := controller.Report{DirectoryID: m.state.DirectoryID, Current: consensus.ComputeMapID(m.state.Current.Map), Drained: m.drain.GetDrained(m.Host().Now())}
+		if stored := m.stored.Current.Map; stored.Version < report.Drained.Version {
+			report.Drained = consensus.ComputeMapID(stored)
+		}
+		if stored := m.stored.Current.Map; stored != m.state.Current.Map { // The controller then sends the map again.
+			report.Current = consensus.ComputeMapID(stored)
+		}
 		if m.GetStatus().RestartWaitLeft > 0 {
 			report.Problem = "is in its restart wait"
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // moveStepCount is the number of versions after the declaration: two rebindings, and two for each of five waves.
@@ -171,7 +170,7 @@ func checkHolderWithFailedDisks(t *testing.T, stepCount, diskCount int) error {
 	return nil
 }
 
-// The versions are the rebinding, and the beginning and the finish of the first wave.
+// The versions are the rebinding, and the beginning and the finish of the first wave. test/operations covers the real acceptors.
 func TestFailedDisksDuringChangeKeepHolder(t *testing.T) {
 	t.Parallel()
 	for stepCount := range 3 {
@@ -180,14 +179,20 @@ func TestFailedDisksDuringChangeKeepHolder(t *testing.T) {
 		}
 	}
 	for stepCount := range 2 {
-		testenv.ExpectFailure(t, 612, checkHolderWithFailedDisks(t, stepCount, 3))
+		if err := checkHolderWithFailedDisks(t, stepCount, 3); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
-// Only safety is required while the faults last. The testbed checks every grant and every answer of a watch.
-func TestRandomMovesAndFaults(t *testing.T) {
+func TestRandomMovesAndFaults(t *testing.T) { runRandomMoves(t, randomSeedCount, false) }
+
+// A member that restarts with a failed disk returns to an earlier map.
+func TestRandomMovesAndFailedDisks(t *testing.T) { runRandomMoves(t, randomSeedCount/2, true) }
+
+// runRandomMoves requires only safety while the faults last. The testbed checks every grant and every answer of a watch.
+func runRandomMoves(t *testing.T, seedCount int, failsDisks bool) {
 	t.Parallel()
-	seedCount := randomSeedCount
 	if testing.Short() {
 		seedCount = 2
 	}
@@ -225,6 +230,13 @@ func TestRandomMovesAndFaults(t *testing.T) {
 				claims[c.random.IntN(len(claims))].Abandon()
 			default:
 				claims[c.random.IntN(len(claims))].Release()
+			}
+			if failsDisks && c.random.IntN(4) == 0 {
+				m.hasFailedDisk = true
+				c.Schedule(c.Testbed.Now()+time.Duration(c.random.Int64N(int64(2*leaseDuration))), func() {
+					c.restartMembers(m)
+					m.hasFailedDisk = false
+				})
 			}
 			c.RunFor(time.Duration(c.random.Int64N(int64(time.Second)) >> c.random.IntN(12)))
 			for range c.random.IntN(5) {

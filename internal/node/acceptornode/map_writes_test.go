@@ -3,6 +3,7 @@ package acceptornode
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +20,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-func TestMapIsEnforcedOnlyAfterItsWrite(t *testing.T) {
+func TestMapIsEnforcedBeforeItsWriteAndDrainedOnlyAfterIt(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
 	diskRecovered := make(chan struct{})
@@ -34,11 +35,42 @@ func TestMapIsEnforcedOnlyAfterItsWrite(t *testing.T) {
 	testenv.WaitUntil(t, waitTimeout, "the status reports the stalled write", func() bool {
 		return strings.Contains(getStatus(t, node).Describe(), errStalledWrite.Error())
 	})
-	if status := getStatus(t, node); status.MapVersion != startedVersion || len(result.Lagging) != 1 {
-		t.Fatalf("version %d is in force and %v lag, expected version %d and one acceptor", status.MapVersion, result.Lagging, startedVersion)
+	waitForEnrolment(t, node, result.Map.Version)
+	result = c.commitNextVersion() // The stalled write must not delay this version.
+	waitForEnrolment(t, node, result.Map.Version)
+	c.clock.advance(2 * restartWait)
+	if status := getStatus(t, node); status.StoredVersion != startedVersion || status.DrainedVersion != startedVersion || len(result.Lagging) != 1 {
+		t.Fatalf("version %d is stored, %d is drained and %v lag, expected version %d and one acceptor", status.StoredVersion, status.DrainedVersion, result.Lagging, startedVersion)
 	}
 	recoverDisk()
-	waitForEnrolment(t, node, result.Map.Version)
+	waitUntilStored(t, node, result.Map.Version)
+	if actual := getStatus(t, node).DrainedVersion; actual != result.Map.Version {
+		t.Fatalf("version %d is drained after the write, expected %d", actual, result.Map.Version)
+	}
+}
+
+func waitUntilStored(t *testing.T, node *Node, version uint64) {
+	t.Helper()
+	testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("version %d is stored", version), func() bool {
+		status := getStatus(t, node)
+		return status.StoredVersion == version && status.StoreError == ""
+	})
+}
+
+// The state in memory has the promise after the first request, so only the missing write can refuse the second.
+func TestVoteIsNotRevealedBeforeItsWrite(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	requireNoError(t, os.MkdirAll(filepath.Join(c.getFirstStatePath()+".next", "entry"), 0o700))
+	for attempt := range 2 {
+		err := c.nodes[0].updateState(t.Context(), func(state consensus.State) (consensus.State, bool, error) {
+			state.Promised.Nonce = 7
+			return state, attempt == 0, nil
+		})
+		if err == nil {
+			t.Fatalf("attempt %d succeeded without a write", attempt)
+		}
+	}
 }
 
 func TestFailedWriteIsReportedAndRetried(t *testing.T) {
@@ -47,11 +79,11 @@ func TestFailedWriteIsReportedAndRetried(t *testing.T) {
 	obstacle := c.getFirstStatePath() + ".next"
 	requireNoError(t, os.MkdirAll(filepath.Join(obstacle, "entry"), 0o700))
 	result := c.commitNextVersion()
-	if status := getStatus(t, c.nodes[0]); len(result.Lagging) != 1 || status.MapVersion != startedVersion || status.StoreError == "" {
+	if status := getStatus(t, c.nodes[0]); len(result.Lagging) != 1 || status.StoredVersion != startedVersion || status.StoreError == "" {
 		t.Fatalf("%v lag, and the status is %+v", result.Lagging, status.Status)
 	}
 	requireNoError(t, os.Rename(obstacle, obstacle+".removed")) // The node reuses the name as soon as the directory is empty.
-	waitForEnrolment(t, c.nodes[0], result.Map.Version)
+	waitUntilStored(t, c.nodes[0], result.Map.Version)
 }
 
 func TestDirectoryThatMayLackWritesVotesOnlyAfterEnrolment(t *testing.T) {
@@ -141,6 +173,7 @@ func TestNodeWithFailedDiskIsExcludedUntilApplyFindsItRepaired(t *testing.T) {
 	}
 	requireNoError(t, os.Rename(obstacle, obstacle+".removed"))
 	c.nodes[0].requestMap(mapHint{version: last.Map.Version}) // No controller runs, and the periodic refresh takes up to 45 s.
+	waitUntilStored(t, c.nodes[0], last.Map.Version)
 	waitForState(t, c.nodes[0], control.StateReady, last.Map.Version)
 	runUntilRepaired(applyTopology)
 	requireNoError(t, err)

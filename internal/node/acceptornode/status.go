@@ -29,12 +29,12 @@ type Status struct {
 // GetStatus reads the status on the event loop, so its success also shows that the loop runs.
 func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
-	view := n.maps.getView()
+	stored, view := n.maps.stored.Load(), n.maps.getView()
 	var engine acceptor.Status
 	var drained consensus.MapID
 	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
-		uptime, drained = now.Sub(n.voter.startedAt), n.voter.drain.GetDrained(now)
+		uptime, drained = now.Sub(n.voter.startedAt), n.maps.limitDrained(n.voter.drain.GetDrained(now))
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
@@ -46,7 +46,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	keys, version := n.keyring.Load(), getVersion(view.Current.Map)
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
-		MapVersion: version, MapHash: view.mapHash, StoredVersion: version, StoredHash: view.mapHash, ForkedPeers: n.listForkedPeers(),
+		MapVersion: version, MapHash: view.mapHash, StoredVersion: stored.mapID.Version, StoredHash: stored.mapHash, ForkedPeers: n.listForkedPeers(),
 		DrainedVersion: drained.Version, DrainedHash: hex.EncodeToString(drained.Hash[:]),
 		DirectoryID: view.DirectoryID, IsEnrolled: view.IsEnrolled(n.id), CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,

@@ -60,7 +60,7 @@ type Status struct {
 	MapHash string `json:"map_hash,omitempty"`
 	// ForkedPeers are the acceptors whose map, in the last comparison, was from another chain (C1).
 	ForkedPeers []string `json:"forked_peers,omitempty"`
-	// StoredVersion and StoredHash describe the map in its state directory. In this build, that is the one that it enforces.
+	// StoredVersion and StoredHash describe the map in its state directory. It is the enforced one or an ancestor.
 	StoredVersion uint64 `json:"stored_version"`
 	StoredHash    string `json:"stored_hash"`
 	// DrainedVersion and DrainedHash describe the map that it enforced one restart wait ago (M4).

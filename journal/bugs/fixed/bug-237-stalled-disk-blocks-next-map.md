@@ -6,4 +6,4 @@
 - **Fix:** One goroutine writes the state directory, without the mutex. A write that takes over 4 s is reported as failed until it completes; a second tester found that the removal of the provisional mark needs that too. A map still counts as stored only after it is in force and synced.
 - **Test:** `TestStalledWriteKeepsNoMapFromComingIntoForce` and `TestFailedRemovalOfProvisionalMarkIsReported`.
 - **Cost:** A push to an acceptor whose write takes over 4 s fails, instead of over 5 s.
-- **Today:** The map consensus reversed this fix: a map comes into force only after its write (`TestMapIsEnforcedOnlyAfterItsWrite`). A stalled write is still reported, and the controller then waits. The loss of leases is back for disks that fail during a change, as [bug 612](../open/bug-612-failed-disks-during-change.md).
+- **Later:** The map consensus reversed this fix, and enforced a map only after its write. The loss of leases came back, and was fixed again, as [bug 612](../fixed/bug-612-failed-disks-during-change.md).
