@@ -38,7 +38,7 @@ func checkKeyringEdit(command *cobra.Command, node config.Node, previous, next *
 		if errors.Is(result.Err, errKeyIDInUse) {
 			return fmt.Errorf("%w; %s", result.Err, advice)
 		}
-		if errors.Is(result.Err, control.ErrUnauthenticated) {
+		if errors.Is(result.Err, control.ErrKeyRejected) {
 			rejectingNames = append(rejectingNames, result.Value)
 		}
 		if result.Err != nil {

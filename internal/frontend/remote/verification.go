@@ -95,7 +95,7 @@ func checkAcceptors(survey control.Survey, failure string, isDone func(control.S
 	for index, acceptor := range survey.Map.Acceptors {
 		status := survey.Statuses[index]
 		hasAnswered[acceptor.ID] = status.Err == nil
-		if errors.Is(status.Err, control.ErrUnauthenticated) || status.Err == nil && !isDone(status.Value) {
+		if errors.Is(status.Err, control.ErrKeyRejected) || status.Err == nil && !isDone(status.Value) {
 			pendingNames = append(pendingNames, acceptor.Name)
 		}
 	}

@@ -35,7 +35,7 @@ type Report struct {
 type Observation struct {
 	// Reports has the acceptors that have answered under their own name.
 	Reports map[placement.MemberID]Report
-	// StoreErrors has the cause for each acceptor that answers, but cannot write its state. Such a one has no report.
+	// StoreErrors has the cause for each acceptor that answers, but cannot write its state or rejects the key. Such a one has no report.
 	StoreErrors map[placement.MemberID]string
 	// IsReady reports whether member votes in the current configuration of cell, and has its terms and generations.
 	IsReady func(member placement.MemberID, cell placement.CellID) bool

@@ -97,7 +97,7 @@ func (s *step) excludeAcceptors() (*change, error) {
 }
 
 // listFailedAcceptors returns the eligible acceptors that have been unresponsive for replaceAfter, and either answer
-// no peer or cannot store maps.
+// no peer, or cannot store the controller's maps.
 func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 	var failed []placement.Acceptor
 	outages := s.findOutages()

@@ -76,7 +76,7 @@ func (s *session) Observe(m *placement.Map) (controller.Observation, error) {
 	}
 	storeErrors := map[placement.MemberID]string{}
 	for member, err := range s.failures.Range {
-		if errors.Is(err.(error), errCannotWrite) {
+		if errors.Is(err.(error), errCannotWrite) || errors.Is(err.(error), control.ErrKeyRejected) {
 			storeErrors[member.(placement.MemberID)] = err.(error).Error()
 		}
 	}
@@ -188,7 +188,7 @@ func (o *observation) listRunning(acceptors []placement.Acceptor) ([]placement.M
 	for _, acceptor := range acceptors {
 		members = append(members, acceptor.ID)
 		calls = append(calls, func() ([]placement.MemberID, error) {
-			if _, err := s.client.GetStatus(s.ctx, acceptor); err != nil && !errors.Is(err, control.ErrUnauthenticated) {
+			if _, err := s.client.GetStatus(s.ctx, acceptor); err != nil && !errors.Is(err, control.ErrKeyRejected) {
 				return nil, err
 			}
 			return []placement.MemberID{acceptor.ID}, nil

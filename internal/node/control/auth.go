@@ -17,10 +17,15 @@ import (
 const (
 	requestAuthHeader  = "Volease-Request-Auth"
 	responseAuthHeader = "Volease-Response-Auth"
+	// clusterHeader names the cluster of an acceptor that rejects a request. It is not authenticated.
+	clusterHeader = "Volease-Cluster"
 )
 
 // ErrUnauthenticated means that a request or a response failed authentication.
 var ErrUnauthenticated = errors.New("authentication failed")
+
+// ErrKeyRejected is the case of ErrUnauthenticated in which an acceptor of the caller's cluster seems to have answered.
+var ErrKeyRejected = fmt.Errorf("%w", ErrUnauthenticated)
 
 // requestAuth is the content of requestAuthHeader, in big-endian order and base64.
 type requestAuth struct {

@@ -166,7 +166,7 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 		return nil, fmt.Errorf("call %s: %w", spec.address, err)
 	}
 	defer response.Body.Close()
-	return readResponse(response, signed, spec)
+	return c.readResponse(response, signed, spec)
 }
 
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -178,16 +178,20 @@ func (c Client) dial(ctx context.Context, network, address string) (net.Conn, er
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-func readResponse(response *http.Response, signed exchange, spec call) ([]byte, error) {
-	if response.StatusCode == http.StatusUnauthorized {
-		return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring", ErrUnauthenticated, spec.address, signed.auth.KeyID)
-	}
+func (c Client) readResponse(response *http.Response, signed exchange, spec call) ([]byte, error) {
 	body, err := io.ReadAll(io.LimitReader(response.Body, spec.maxResponseSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read response from %s: %w", spec.address, err)
 	}
 	if int64(len(body)) > spec.maxResponseSize {
 		return nil, fmt.Errorf("response from %s exceeds %d bytes", spec.address, spec.maxResponseSize)
+	}
+	if response.StatusCode == http.StatusUnauthorized && string(bytes.TrimSpace(body)) == ErrUnauthenticated.Error() {
+		// Earlier releases name no cluster.
+		if cluster := response.Header.Get(clusterHeader); cluster != "" && cluster != c.Keyring.ClusterID.String() {
+			return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring, and belongs to another cluster", ErrUnauthenticated, spec.address, signed.auth.KeyID)
+		}
+		return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring", ErrKeyRejected, spec.address, signed.auth.KeyID)
 	}
 	expected := signed.computeResponseAuth(response.StatusCode, body)
 	if !hmac.Equal([]byte(expected), []byte(response.Header.Get(responseAuthHeader))) {

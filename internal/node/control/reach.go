@@ -19,7 +19,7 @@ const (
 	reachTimeout = 1200 * time.Millisecond
 )
 
-// ListReached returns those of members, at most MaxReachCount, that answer the acceptor relay.
+// ListReached returns those of members, at most MaxReachCount, that answer the acceptor relay, or reject its key.
 func (c Client) ListReached(ctx context.Context, relay placement.Acceptor, members []placement.MemberID) ([]placement.MemberID, error) {
 	body, err := json.Marshal(members)
 	if err != nil {
@@ -49,7 +49,7 @@ func (h *Handler) serveReach(ctx context.Context, body []byte) ([]placement.Memb
 			return false, nil
 		}
 		_, err := client.GetStatus(ctx, *acceptor)
-		return err == nil || errors.Is(err, ErrUnauthenticated), nil
+		return err == nil || errors.Is(err, ErrKeyRejected), nil
 	})
 	var reached []placement.MemberID
 	for index, result := range results {

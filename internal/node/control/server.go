@@ -96,6 +96,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case errors.Is(err, ErrUnauthenticated):
 		h.rejectedCount.Add(1)
+		writer.Header().Set(clusterHeader, h.backend.GetKeyring().ClusterID.String())
 		http.Error(writer, ErrUnauthenticated.Error(), http.StatusUnauthorized)
 		return
 	case err != nil:
