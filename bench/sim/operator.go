@@ -215,8 +215,8 @@ func (o *operator) Observe(m *placement.Map) (controller.Observation, error) {
 			process, hasReport := processes[member]
 			return hasReport && process.isRunning() && process.isReadyIn(m, cell)
 		},
-		MayStop:     func(placement.MemberID) bool { return true },
-		ListRunning: func([]placement.Acceptor) ([]placement.MemberID, error) { return nil, nil },
+		GetHolderPaths: func() controller.HolderPaths { return controller.HolderPaths{} },
+		ListRunning:    func([]placement.Acceptor) ([]placement.MemberID, error) { return nil, nil },
 	}, err
 }
 

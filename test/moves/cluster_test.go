@@ -211,8 +211,8 @@ func (c *cluster) Observe(clusterMap *placement.Map) (controller.Observation, er
 		IsReady: func(id placement.MemberID, cell placement.CellID) bool {
 			return reports[id].Current.Version >= clusterMap.Cells[cell].Epoch && !slices.Contains(members[id].GetStatus().UnrecoveredCells, cell)
 		},
-		MayStop:     func(placement.MemberID) bool { return true },
-		ListRunning: func([]placement.Acceptor) ([]placement.MemberID, error) { return nil, nil },
+		GetHolderPaths: func() controller.HolderPaths { return controller.HolderPaths{} },
+		ListRunning:    func([]placement.Acceptor) ([]placement.MemberID, error) { return nil, nil },
 	}, nil
 }
 

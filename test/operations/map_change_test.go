@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,19 +118,51 @@ func TestChangeWaitsIfStandbyDoesNotReachNewMajority(t *testing.T) {
 		volume := startHolder(t, cluster, "server-1")
 		startVolease(t, cluster, bootstrap.ServerFile, "run", volume, "--name", "server-2", "--listen", "127.0.0.9:0", "--", "true")
 		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
-		isInLastWave := func() bool {
-			return slices.ContainsFunc(loadCells(t, cluster), func(cell placement.Cell) bool {
-				return !slices.ContainsFunc(joining, func(member placement.Acceptor) bool {
-					return !slices.Contains(cell.NextMembers, placement.ComputeMemberID(member.Name, member.Address))
-				})
-			})
-		}
-		testenv.WaitUntil(t, testTimeout, "the last wave begins", isInLastWave)
-		if time.Sleep(2 * timing.LeaseDuration); !isInLastWave() {
-			t.Fatalf("the last wave has ended:\n%s", apply.GetOutput())
+		apply.WaitForOutput("because a standby does not reach a majority of the new members", testTimeout)
+		requireNoJoiningMajority(t, cluster, joining)
+		setFirewall(t, "filter hook input")
+		requireResult(t, apply, 0, "The change is complete", "aborted the change")
+	})
+}
+
+// requireNoJoiningMajority requires that some cell has neither all of joining nor a change in progress.
+func requireNoJoiningMajority(t *testing.T, cluster *bootstrap.Cluster, joining []placement.Acceptor) {
+	t.Helper()
+	if !slices.ContainsFunc(loadCells(t, cluster), func(cell placement.Cell) bool {
+		return !cell.IsJoint() && slices.ContainsFunc(joining, func(member placement.Acceptor) bool {
+			return !cell.HasMember(placement.ComputeMemberID(member.Name, member.Address))
+		})
+	}) {
+		t.Fatal("every cell is joint, or has all joining members")
+	}
+}
+
+// The client reaches only the three members that are to leave, and is unknown to the censuses.
+func TestChangeWaitsIfLookupClientWouldLoseMajority(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		cluster, _ := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond})
+		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", cluster.Map.Acceptors[3:])
+		settings, err := volease.LoadConfig(cluster.GetPath(bootstrap.LookupFile))
+		requireNoError(t, err)
+		settings.Name, settings.Listen = "vm-host", "127.0.0.9:0"
+		client, err := volease.Open(settings)
+		requireNoError(t, err)
+		defer client.Close()
+		id, err := client.GenerateVolumeID("volume", []string{"a/p0/r0"})
+		requireNoError(t, err)
+		volume, err := cluster.Map.Locate(id)
+		requireNoError(t, err)
+		testenv.WaitUntil(t, testTimeout, "status names the client for two members", func() bool {
+			_, _ = client.Lookup(t.Context(), id) // It makes the client use the cell.
+			return strings.Count(requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0), "vm-host (UDP") >= 2
+		})
+		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
+		apply.WaitForOutput("is not reached by every holder and lookup client", testTimeout)
+		if epoch := loadCells(t, cluster)[volume.Cell].Epoch; epoch != 1 {
+			t.Fatalf("the cell has epoch %d, expected 1", epoch)
 		}
 		setFirewall(t, "filter hook input")
-		requireResult(t, apply, 0, "The change is complete", "is not reached by every holder and standby")
+		requireResult(t, apply, 0, "The change is complete")
 	})
 }
 

@@ -72,6 +72,8 @@ type memory struct {
 	jointDeadlines map[uint64]clock.Instant
 	// retryTimes has when each join that has timed out may begin again.
 	retryTimes map[join]clock.Instant
+	// blocked has the last observation of each cell while it was joint.
+	blocked map[placement.CellID]blockedProcesses
 	// plan and exclusionRefusals cache the planner's results for planBase.
 	plan, planBase    *placement.Map
 	exclusionRefusals map[placement.MemberID]string
@@ -84,7 +86,10 @@ func New(config Config) *Controller {
 		proposer: consensus.Proposer{
 			Environment: config.Environment, SigningKey: config.SigningKey, TrustedKeys: config.TrustedKeys, Random: config.Random, Current: config.Map,
 		},
-		memory: memory{replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), readmitsAtOnce: config.ReadmitsAtOnce, retryTimes: map[join]clock.Instant{}},
+		memory: memory{
+			replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), readmitsAtOnce: config.ReadmitsAtOnce,
+			retryTimes: map[join]clock.Instant{}, blocked: map[placement.CellID]blockedProcesses{},
+		},
 	}
 }
 

@@ -39,8 +39,8 @@ type Observation struct {
 	StoreErrors map[placement.MemberID]string
 	// IsReady reports whether member votes in the current configuration of cell, and has its terms and generations.
 	IsReady func(member placement.MemberID, cell placement.CellID) bool
-	// MayStop reports whether every cell and every holder keeps a majority without member.
-	MayStop func(member placement.MemberID) bool
+	// GetHolderPaths returns the same value on each call.
+	GetHolderPaths func() HolderPaths
 	// HoldersFollowMap reports whether the live holders and standbys of cell can fetch and verify new versions.
 	HoldersFollowMap func(cell placement.CellID) bool
 	// HoldersReachJoiningMembers is called for joint cells. It also requires that the standbys reach a majority of the new set.

@@ -59,5 +59,5 @@ func (s *step) rebindVolumes() (*change, error) {
 
 // mayRebind reports whether cell id can get a new epoch without losing a lease or a generation.
 func (s *step) mayRebind(id placement.CellID) bool {
-	return !s.m.Cells[id].IsJoint() && s.requireOldMembers(id, nil)
+	return !s.m.Cells[id].IsJoint() && s.requireOldMembers(id)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,7 +87,9 @@ func (c *cluster) requireAbort(change *process) {
 	if cell.IsJoint() || consensus.HasMajority(cell.Members, isBlocked) {
 		c.t.Fatalf("the cell has the members %q and %q, expected an aborted change", c.formatNames(cell.Members), c.formatNames(cell.NextMembers))
 	}
-	requireSubstring(c.t, change.status.String(), "has timed out")
+	if status := change.status.String(); !strings.Contains(status, "is not reached by every holder and lookup client") {
+		requireSubstring(c.t, status, "has timed out")
+	}
 }
 
 func (c *cluster) waitUntilLastWave() {

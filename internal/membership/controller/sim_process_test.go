@@ -190,32 +190,31 @@ func (p *process) Observe(m *placement.Map) (controller.Observation, error) {
 		_, hasReport := reports[member]
 		return hasReport && c.findAcceptor(member).isReadyIn(m, cell)
 	}
-	getCensuses := sync.OnceValues(func() (control.Health, control.ConfirmedVersions) { return c.readCensuses(m, reports) })
+	getCensuses := sync.OnceValues(func() (control.Survey, []control.Result[control.Census]) { return c.readCensuses(m, reports) })
+	getPaths := sync.OnceValue(func() controller.HolderPaths {
+		survey, censuses := getCensuses()
+		return controller.HolderPaths(survey.ComputeHolderPaths(censuses))
+	})
 	followMap := func(cell placement.CellID) bool {
 		p.changeVersion = cmp.Or(p.changeVersion, m.Version)
-		_, versions := getCensuses()
-		return versions.HasConfirmed(cell, max(p.changeVersion, m.Cells[cell].Epoch))
+		_, censuses := getCensuses()
+		return control.ComputeConfirmedVersions(m, censuses).HasConfirmed(cell, max(p.changeVersion, m.Cells[cell].Epoch))
 	}
 	return controller.Observation{
 		Reports: reports, IsReady: isReady,
-		MayStop: func(stopping placement.MemberID) bool {
-			for id, cell := range m.Cells {
-				remains := func(member placement.MemberID) bool {
-					return member != stopping && isReady(member, placement.CellID(id))
-				}
-				if cell.HasMember(stopping) && (!consensus.HasMajority(cell.Members, remains) || cell.IsJoint() && !consensus.HasMajority(cell.NextMembers, remains)) {
-					return false
-				}
+		GetHolderPaths: func() controller.HolderPaths {
+			if !c.checksServers {
+				return controller.HolderPaths{}
 			}
-			return true
+			return getPaths()
 		},
 		HoldersFollowMap: func(cell placement.CellID) bool { return !c.checksServers || followMap(cell) },
 		HoldersReachJoiningMembers: func(cell placement.CellID) bool {
 			if !c.checksServers {
 				return true
 			}
-			health, _ := getCensuses()
-			return health.HoldersReachJoiningMembers(cell) && followMap(cell)
+			survey, _ := getCensuses()
+			return survey.ComputeHealth().HoldersReachJoiningMembers(cell) && followMap(cell)
 		},
 		ListRunning: func(acceptors []placement.Acceptor) (running []placement.MemberID, err error) {
 			for _, acceptor := range acceptors {
@@ -230,8 +229,8 @@ func (p *process) Observe(m *placement.Map) (controller.Observation, error) {
 	}, p.Sleep(duration)
 }
 
-// readCensuses evaluates the censuses of the voting acceptors in reports as package operator does.
-func (c *cluster) readCensuses(m *placement.Map, reports map[placement.MemberID]controller.Report) (control.Health, control.ConfirmedVersions) {
+// readCensuses collects the censuses of the voting acceptors in reports as package operator does.
+func (c *cluster) readCensuses(m *placement.Map, reports map[placement.MemberID]controller.Report) (control.Survey, []control.Result[control.Census]) {
 	survey := control.Survey{Map: m, Statuses: make([]control.Result[control.Status], len(m.Acceptors))}
 	censuses := make([]control.Result[control.Census], len(m.Acceptors))
 	for index, acceptor := range m.Acceptors {
@@ -246,7 +245,7 @@ func (c *cluster) readCensuses(m *placement.Map, reports map[placement.MemberID]
 		}
 	}
 	survey.AddCensuses(censuses)
-	return survey.ComputeHealth(), control.ComputeConfirmedVersions(m, censuses)
+	return survey, censuses
 }
 
 // stepUntil repeats Step until isDone holds for a step without an error or an action.

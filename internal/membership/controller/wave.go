@@ -17,6 +17,8 @@ const (
 	jointTimeout = 50 * time.Second
 	// joinRetryDelay is how long the same acceptor then stays out of that cell.
 	joinRetryDelay = 10 * time.Minute
+	// drainMarginWaitCount is for how many restart waits a joint cell needs more drained members than M6 does.
+	drainMarginWaitCount = 4
 )
 
 // join is the addition of member to cell.
@@ -40,20 +42,26 @@ func changeCells(action Action, cells map[placement.CellID]placement.Cell) *chan
 func (s *step) endJointCells() (*change, error) {
 	finished, aborted := map[placement.CellID]placement.Cell{}, map[placement.CellID]placement.Cell{}
 	drained, deadlines := s.drained.SelectChain(s.m), map[uint64]clock.Instant{}
-	newDeadline := s.now.Add(paxoslease.ComputeRestartWait(s.m.Timing.MaxLeaseDuration) + jointTimeout)
+	restartWait := paxoslease.ComputeRestartWait(s.m.Timing.MaxLeaseDuration)
+	timeout := restartWait + jointTimeout
 	for id := range placement.CellID(len(s.m.Cells)) {
 		cell := &s.m.Cells[id]
 		if !cell.IsJoint() {
 			continue
 		}
-		deadlines[cell.Epoch] = cmp.Or(s.jointDeadlines[cell.Epoch], newDeadline)
+		deadlines[cell.Epoch] = cmp.Or(s.jointDeadlines[cell.Epoch], s.now.Add(timeout))
+		age := timeout - deadlines[cell.Epoch].Sub(s.now)
+		s.updateBlockedProcesses(id)
 		switch {
-		case s.isChangeObsolete(cell):
+		case s.isChangeObsolete(id):
 			aborted[id] = placement.Cell{Members: cell.Members}
-		case s.requireDrain(cell, drained) && (s.isCellLost(cell) || s.requireNewMembers(id)):
+		case s.requireDrain(cell, drained, age < min(drainMarginWaitCount*restartWait, timeout)) && (s.isCellLost(cell) || s.requireNewMembers(id)):
 			finished[id] = placement.Cell{Members: cell.NextMembers}
-		case s.now >= deadlines[cell.Epoch] && !s.isCellLost(cell):
+		case s.isCellLost(cell):
+		case age >= timeout:
 			aborted[id] = placement.Cell{Members: cell.Members}
+			fallthrough
+		case age >= timeout-jointTimeout/2: // Another controller may reach its deadline first, and this one must not begin again.
 			for _, member := range placement.SubtractMembers(cell.NextMembers, cell.Members) {
 				s.retryTimes[join{id, member}] = s.now.Add(joinRetryDelay)
 			}
@@ -64,7 +72,8 @@ func (s *step) endJointCells() (*change, error) {
 }
 
 // isChangeObsolete reports whether the joint cell should return to its old members at once.
-func (s *step) isChangeObsolete(cell *placement.Cell) bool {
+func (s *step) isChangeObsolete(id placement.CellID) bool {
+	cell := &s.m.Cells[id]
 	if s.isCellLost(cell) {
 		return !consensus.HasMajority(cell.NextMembers, s.isEligible)
 	}
@@ -72,13 +81,12 @@ func (s *step) isChangeObsolete(cell *placement.Cell) bool {
 	if consensus.CountMembers(joining, s.isEligible) < len(joining) {
 		return true
 	}
-	// The old members alone could still renew the leases.
-	return consensus.HasMajority(cell.Members, s.canVote) && !s.requireMajority(cell.NextMembers, s.findProblem)
+	return s.isLosingHolder(id) || s.isBlockingProcess(id)
 }
 
 // requireDrain adds a margin to M6 for undetected rollbacks. It waits for all old members, except unresponsive ones that are
-// not eligible, and one that is.
-func (s *step) requireDrain(cell *placement.Cell, drained consensus.DrainedVersions) bool {
+// not eligible, and one that is. Without needsMargin, it waits for no unresponsive member that M6 does not need.
+func (s *step) requireDrain(cell *placement.Cell, drained consensus.DrainedVersions, needsMargin bool) bool {
 	missingCount := 0
 	findReason := func(member placement.MemberID) string {
 		switch {
@@ -86,7 +94,7 @@ func (s *step) requireDrain(cell *placement.Cell, drained consensus.DrainedVersi
 		case s.isResponsive(member):
 			return "waits for the leases of the previous configuration to expire"
 		case s.isEligible(member):
-			if missingCount++; missingCount > 1 || s.isCellLost(cell) {
+			if missingCount++; missingCount > 1 && (needsMargin || !drained.CanFinish(s.m, cell)) || s.isCellLost(cell) {
 				return s.findProblem(member)
 			}
 		}
@@ -100,7 +108,9 @@ func (s *step) requireNewMembers(id placement.CellID) bool {
 	cell, findUnready := &s.m.Cells[id], s.makeReadinessCheck(id)
 	joining := placement.SubtractMembers(cell.NextMembers, cell.Members)
 	return s.requireAll(joining, findUnready) && s.requireMajority(cell.NextMembers, findUnready) &&
-		s.requireAll(joining, makeCheck("is not reached by every holder and standby", func(placement.MemberID) bool { return s.HoldersReachJoiningMembers(id) }))
+		s.requireAll(joining, makeCheck("is not reached by every holder and standby", func(placement.MemberID) bool {
+			return s.HoldersReachJoiningMembers(id) && len(s.blocked[id].since) == 0
+		}))
 }
 
 func (s *step) makeReadinessCheck(id placement.CellID) func(placement.MemberID) string {
@@ -120,7 +130,9 @@ func makeCheck(reason string, isSatisfied func(placement.MemberID) bool) func(pl
 
 // beginWave makes joint every cell that can take a step towards the plan.
 func (s *step) beginWave() (*change, error) {
-	maps.DeleteFunc(s.retryTimes, func(_ join, retryTime clock.Instant) bool { return s.now >= retryTime })
+	maps.DeleteFunc(s.retryTimes, func(delayed join, retryTime clock.Instant) bool {
+		return s.now >= retryTime || slices.Contains(s.m.Cells[delayed.cell].Members, delayed.member)
+	})
 	joint := map[placement.CellID]placement.Cell{}
 	var repairPlan *placement.Map
 	for id := range placement.CellID(len(s.m.Cells)) {
@@ -165,7 +177,11 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 	leaving, candidates := placement.SubtractMembers(cell.Members, target), placement.SubtractMembers(target, cell.Members)
 	joining := slices.DeleteFunc(slices.Clone(candidates), func(member placement.MemberID) bool { return findUnusable(member) != "" })
 	slices.SortStableFunc(leaving, func(a, b placement.MemberID) int { return s.rankLeavingMember(a) - s.rankLeavingMember(b) })
-	switch growth := len(target) - len(cell.Members); {
+	growth := len(target) - len(cell.Members)
+	if growth > 0 && consensus.CountMembers(leaving, s.canVote) < len(leaving) {
+		growth = 0 // A cell of three needs all its members to grow, so it first replaces one that has failed.
+	}
+	switch {
 	case growth < 0:
 		leaving, joining = leaving[:-growth], nil
 	case len(joining) < max(growth, 1):
@@ -185,18 +201,22 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 	}
 	members := slices.Concat(placement.SubtractMembers(cell.Members, leaving), joining)
 	slices.Sort(members)
-	if !s.requireMajority(members, s.findProblem) || !s.requireOldMembers(id, leaving) {
+	if !s.requireOldMembers(id) || !s.requireStayingMajority(id, members) {
+		return nil
+	}
+	if s.wouldBlockProcessAgain(id, members) {
+		s.requireAll(joining, func(placement.MemberID) string {
+			return "has timed out while joining a cell, because a standby does not reach a majority of the new members"
+		})
 		return nil
 	}
 	return members
 }
 
-// requireOldMembers reports whether cell id can become joint, and then lose the members leaving, without losing a lease.
-func (s *step) requireOldMembers(id placement.CellID, leaving []placement.MemberID) bool {
+// requireOldMembers reports whether cell id can get a new epoch without losing a lease.
+func (s *step) requireOldMembers(id placement.CellID) bool {
 	members := s.m.Cells[id].Members
-	mayLeave := func(member placement.MemberID) bool { return !s.canVote(member) || s.MayStop(member) }
 	return s.requireMajority(members, s.makeReadinessCheck(id)) &&
-		s.requireAll(leaving, makeCheck("cannot leave while a cell or a holder depends on it", mayLeave)) &&
 		s.requireAll(members[:1], makeCheck("has a holder or a standby that does not fetch new maps", func(placement.MemberID) bool { return s.HoldersFollowMap(id) }))
 }
 

@@ -31,12 +31,19 @@ type observation struct {
 	m       *placement.Map
 	// statuses is parallel to m.Acceptors.
 	statuses   []control.Result[control.Status]
-	getHolders func() (control.Health, control.ConfirmedVersions)
+	getHolders func() holderState
+}
+
+// holderState is the evaluation of the censuses.
+type holderState struct {
+	health   control.Health
+	versions control.ConfirmedVersions
+	paths    control.HolderPaths
 }
 
 func (s *session) observeStatuses(m *placement.Map, probesUDP bool) *observation {
 	o := &observation{session: s, m: m, statuses: slices.Repeat([]control.Result[control.Status]{{Err: errUnresponsive}}, len(m.Acceptors))}
-	o.getHolders = sync.OnceValues(o.fetchHolders)
+	o.getHolders = sync.OnceValue(o.fetchHolders)
 	getStatus := control.Client.GetStatus
 	if probesUDP && s.DialContext == nil {
 		getStatus = control.Client.ProbeStatus
@@ -85,13 +92,9 @@ func (s *session) Observe(m *placement.Map) (controller.Observation, error) {
 		IsReady: func(member placement.MemberID, cell placement.CellID) bool {
 			return statuses[member].IsReadyIn(cell, m.Cells[cell].Epoch)
 		},
-		MayStop: func(member placement.MemberID) bool {
-			health, _ := o.getHolders()
-			return health.MayStop(member)
-		},
+		GetHolderPaths: func() controller.HolderPaths { return controller.HolderPaths(o.getHolders().paths) },
 		HoldersReachJoiningMembers: func(cell placement.CellID) bool {
-			health, _ := o.getHolders()
-			return health.HoldersReachJoiningMembers(cell) && o.holdersFollowMap(cell)
+			return o.getHolders().health.HoldersReachJoiningMembers(cell) && o.holdersFollowMap(cell)
 		},
 	}, context.Cause(s.ctx)
 }
@@ -128,10 +131,10 @@ func (o *observation) lacksKeyInUse(status control.Status) bool {
 	})
 }
 
-func (o *observation) fetchHolders() (control.Health, control.ConfirmedVersions) {
+func (o *observation) fetchHolders() holderState {
 	survey := control.Survey{Map: o.m, Statuses: slices.Clone(o.statuses)}
-	censuses := o.session.client.CompleteSurvey(o.session.ctx, &survey)
-	return survey.ComputeHealth(), control.ComputeConfirmedVersions(o.m, censuses)
+	censuses := o.session.client.SurveyHolders(o.session.ctx, &survey)
+	return holderState{survey.ComputeHealth(), control.ComputeConfirmedVersions(o.m, censuses), survey.ComputeHolderPaths(censuses)}
 }
 
 // holdersFollowMap reports whether each holder and standby of cell has fetched a map since the change began. It need not be the
@@ -139,13 +142,12 @@ func (o *observation) fetchHolders() (control.Health, control.ConfirmedVersions)
 func (o *observation) holdersFollowMap(cell placement.CellID) bool {
 	s := o.session
 	s.changeVersion = cmp.Or(s.changeVersion, o.m.Version)
-	_, versions := o.getHolders()
-	return versions.HasConfirmed(cell, max(s.changeVersion, o.m.Cells[cell].Epoch))
+	return o.getHolders().versions.HasConfirmed(cell, max(s.changeVersion, o.m.Cells[cell].Epoch))
 }
 
 // hasOutdatedHolder reports whether a holder or a standby lacks the current configuration of a cell that is not joint.
 func (o *observation) hasOutdatedHolder() bool {
-	_, versions := o.getHolders()
+	versions := o.getHolders().versions
 	for id, cell := range o.m.Cells {
 		if !cell.IsJoint() && !versions.HasConfirmed(placement.CellID(id), cell.Epoch) {
 			return true

@@ -70,11 +70,6 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	return cells
 }
 
-// MayStop reports whether ListCellsAtRisk returns no cell.
-func (h Health) MayStop(members ...placement.MemberID) bool {
-	return len(h.ListCellsAtRisk(members)) == 0
-}
-
 // HoldersReachJoiningMembers reports whether each joining member of the joint cell id has a census, according
 // to which every holder in that cell renews with it.
 func (h Health) HoldersReachJoiningMembers(id placement.CellID) bool {

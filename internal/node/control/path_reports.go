@@ -41,6 +41,8 @@ type ClientFailure struct {
 	Client string        `json:"client"`
 	Ports  []uint16      `json:"udp_ports"`
 	Age    time.Duration `json:"age_ns"`
+	// process is that of the client's newest report.
+	process wire.NodeID
 }
 
 // ComputePathReportLifetime returns for how long an acceptor with m keeps a report that is not repeated.
@@ -78,7 +80,7 @@ func (c Client) addPathReports(ctx context.Context, survey *Survey) {
 				continue // The acceptor's map may be older.
 			}
 			for _, failure := range report.Failures {
-				failures[failure.Member] = append(failures[failure.Member], ClientFailure{report.Client, failure.Ports, report.Age})
+				failures[failure.Member] = append(failures[failure.Member], ClientFailure{report.Client, failure.Ports, report.Age, report.Process})
 			}
 		}
 	}

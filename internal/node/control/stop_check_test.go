@@ -25,7 +25,7 @@ func TestJoiningMemberCountsOnlyIfHolderRenewsWithIt(t *testing.T) {
 		survey.Map.Cells[0] = placement.Cell{Members: []placement.MemberID{1, 2, 3}, NextMembers: []placement.MemberID{2, 3, 4}}
 		survey.AddCensuses(censuses)
 		health := survey.ComputeHealth()
-		if isReached, mayStop := health.HoldersReachJoiningMembers(0), health.MayStop(2); isReached != test.isReached || mayStop != test.mayStop {
+		if isReached, mayStop := health.HoldersReachJoiningMembers(0), health.ListCellsAtRisk([]placement.MemberID{2}) == nil; isReached != test.isReached || mayStop != test.mayStop {
 			t.Errorf("%s: isReached = %t and mayStop = %t, expected %t and %t", name, isReached, mayStop, test.isReached, test.mayStop)
 		}
 	}
@@ -49,7 +49,7 @@ func TestStopNeedsPassThatHasReadEveryRunningPeer(t *testing.T) {
 		}
 		survey.Statuses[0].Value.UnreadPeers = test.unreadPeers
 		evidence := survey.excludeUnrecoveredMembers(map[placement.MemberID]bool{1: test.hasBegunPass, 2: true, 3: true})
-		if mayStop := evidence.ComputeHealth().MayStop(4); mayStop != test.mayStop {
+		if mayStop := evidence.ComputeHealth().ListCellsAtRisk([]placement.MemberID{4}) == nil; mayStop != test.mayStop {
 			t.Errorf("%s: mayStop = %t, expected %t", name, mayStop, test.mayStop)
 		}
 	}
