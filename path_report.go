@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -32,12 +33,20 @@ func (c *Client) reportPaths(ctx context.Context) {
 			return
 		case report.Failures = <-c.pathFailures:
 		}
+		// Surveys read only the acceptors of the map, and a retired one may still run.
+		acceptors := c.maps.getMap().Acceptors
+		isRetired := func(address string) bool {
+			return !slices.ContainsFunc(acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == address })
+		}
+		if slices.ContainsFunc(receiver, isRetired) {
+			receiver, repeatAt = nil, 0
+		}
 		if reflect.DeepEqual(report.Failures, reported.Failures) && (report.Failures == nil || c.Now() < repeatAt) {
 			continue
 		}
 		client := control.Client{Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext}
 		// The previous receiver goes first, so that the report replaces the previous one.
-		addresses := slices.Concat(receiver, c.maps.listAddresses())
+		addresses := slices.Concat(receiver, slices.DeleteFunc(c.maps.listAddresses(), isRetired))
 		for _, address := range addresses[:min(len(addresses), maxReportAttemptCount)] {
 			if client.SendPathReport(ctx, address, report) == nil {
 				receiver = []string{address}

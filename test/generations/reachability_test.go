@@ -1,8 +1,10 @@
 package generations
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -70,4 +72,32 @@ func TestClientsThatCannotReachMemberAreReported(t *testing.T) {
 	}
 	isBlocking.Store(false)
 	c.runVolease("status", "--wait", "5s")
+}
+
+func TestPathReportLeavesRetiredAcceptor(t *testing.T) {
+	c := startCluster(t, testenv.BuildBinary(t, "cmd/volease"), 6)
+	var receiver atomic.Pointer[string]
+	retired := c.topology.Acceptors[5].Address.String()
+	receiver.Store(&retired)
+	client := c.openClient("lookup.yaml", "vm-host", &volease.Harness{
+		Platform: platform.Platform{
+			Filter: &dropFilter{isDropped: func(_ transport.Class, to netip.AddrPort) bool { return to == c.topology.Acceptors[0].Address }},
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if only := receiver.Load(); only != nil && address != *only {
+					return nil, fmt.Errorf("the test blocks %s", address)
+				}
+				return new(net.Dialer).DialContext(ctx, network, address)
+			},
+		},
+	})
+	isReported := func() bool {
+		id, err := client.GenerateVolumeID("volume", []string{"a/p0/r0"})
+		requireNoError(t, err)
+		_, _ = client.Lookup(t.Context(), id) // It makes the client use another cell.
+		return strings.Contains(c.runVolease("status"), "vm-host (UDP")
+	}
+	testenv.WaitUntil(t, commandTimeout, "status names the client", isReported)
+	receiver.Store(nil)
+	c.applyAcceptors(c.topology.Acceptors[:5])
+	testenv.WaitUntil(t, commandTimeout, "status names the client after the retirement", isReported)
 }
