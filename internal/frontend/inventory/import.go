@@ -83,7 +83,7 @@ func (f File) checkLocations(fields []string) error {
 	if len(locations) == 0 {
 		return fmt.Errorf("%s, found %.80q", expectedColumns, fields[0])
 	}
-	if _, err := f.Map.DeriveVolumeID("name", locations, "key"); err != nil {
+	if err := f.Map.CheckReplicaLocations(locations); err != nil {
 		return fmt.Errorf("%w; %s", err, expectedColumns)
 	}
 	for _, location := range locations {

@@ -176,8 +176,9 @@ func (m *Map) buildVolumeID(name string, replicaLocations []string, random io.Re
 	return searchVolumeID([]byte(name), suffix, &m.Homes[label], selectCells(label, replicaLocations)), nil
 }
 
-// DeriveVolumeID returns an ID that depends only on the cluster, name, idempotencyKey and the home of replicaLocations,
+// DeriveVolumeID returns an ID that depends only on the cluster, name, idempotencyKey and the pods of replicaLocations,
 // whose order does not matter. They may be omitted if the map has one home. The cell is random, because that of two racks changes with the map.
+// It refuses a pod without acceptors: a home's label never changes, but the pod that serves another does.
 func (m *Map) DeriveVolumeID(name string, replicaLocations []string, idempotencyKey string) (VolumeID, error) {
 	switch {
 	case idempotencyKey == "":
@@ -186,6 +187,12 @@ func (m *Map) DeriveVolumeID(name string, replicaLocations []string, idempotency
 		return VolumeID{}, errors.New("an idempotency key needs the replica locations, because a default would differ between hosts")
 	case len(replicaLocations) == 0:
 		replicaLocations = []string{m.Acceptors[0].Location}
+	}
+	for _, location := range replicaLocations {
+		if servingPod, isKnown := m.findServingPod(location); isKnown && servingPod != location && servingPod != GetPod(location) {
+			return VolumeID{}, fmt.Errorf("the pod of replica location %q has no acceptors, so the ID of an idempotency key would change with the pod that serves it; "+
+				"unless the key was used while another pod served it or while it had acceptors, pass the location %q instead", location, servingPod)
+		}
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "idempotency %x %x %x", m.ClusterID[:], name, idempotencyKey))
 	return m.buildVolumeID(name, slices.Sorted(slices.Values(replicaLocations)), bytes.NewReader(digest[:]), func(int, []string) []CellID { return nil })
@@ -205,6 +212,12 @@ func searchVolumeID(name []byte, suffix [suffixSize]byte, home *Home, cells []Ce
 		}
 		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
 	}
+}
+
+// CheckReplicaLocations returns the error that GenerateVolumeID would return for replicaLocations.
+func (m *Map) CheckReplicaLocations(replicaLocations []string) error {
+	_, err := m.selectHome(replicaLocations)
+	return err
 }
 
 func (m *Map) selectHome(replicaLocations []string) (label int, err error) {
