@@ -36,6 +36,26 @@ func TestClusterInitEndsOnSIGTERMWhileBlocked(t *testing.T) {
 	}
 }
 
+func TestVolumeImportEndsOnSIGTERMWhileBlocked(t *testing.T) {
+	t.Parallel()
+	testenv.BuildBinary(t, "cmd/volease")
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
+	listFile := filepath.Join(t.TempDir(), "list.csv")
+	if err := syscall.Mkfifo(listFile, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	process := testenv.StartProcess(t, buildVolumeCommand(t, cluster, "import", listFile))
+	writer, err := os.OpenFile(listFile, os.O_WRONLY, 0) // This returns once the command has opened the file.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	process.Signal(syscall.SIGTERM)
+	if code := process.WaitForExit(interruptTimeout); code != 1 {
+		t.Errorf("the exit code is %d, expected 1", code)
+	}
+}
+
 func TestStreamingCommandsEndOnSIGTERMWithFullPipe(t *testing.T) {
 	t.Parallel()
 	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))

@@ -38,6 +38,7 @@ func runVolumeImport(command *cobra.Command, listPath, outputPath string) error 
 	if outputPath == "-" {
 		return newUsageError(`--out "-" is not a regular file; "volease volume list" prints the IDs`)
 	}
+	exitIfBlocked(command.Context(), exitFailure)
 	view, err := openClusterView(command)
 	if err != nil {
 		return err

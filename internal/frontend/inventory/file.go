@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -46,7 +45,7 @@ func FormatName(name string) string {
 	if strings.ContainsFunc(name, isControlCharacter) {
 		name = strconv.Quote(name)
 	}
-	if strings.ContainsAny(name, `"`+delimiters) {
+	if strings.ContainsAny(name, `"`+delimiters) || strings.HasPrefix(strings.TrimSpace(name), "#") {
 		return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 	}
 	return name
@@ -141,7 +140,8 @@ func (f File) AddID(ctx context.Context, id placement.VolumeID) (placement.Volum
 	return recorded, errors.Join(err, file.Sync(), atomicfile.SyncDirectory(filepath.Dir(path)))
 }
 
-// findName returns the ID of name, or zero. It verifies only that ID and the first one, because verifying all would take four times as long.
+// findName returns the ID of name, or zero. Verifying all IDs would take four times as long, so it verifies only the first one
+// and those of the rows that contain name.
 func (f File) findName(ctx context.Context, reader *listReader, name string) (found placement.VolumeID, err error) {
 	normalized := normalizeName([]byte(name))
 	var storedName []byte
@@ -152,7 +152,7 @@ func (f File) findName(ctx context.Context, reader *listReader, name string) (fo
 			err = stored.newError("volume %q already has an ID on an earlier line", name)
 		case isMatch:
 			found, err = stored.resolveID(f.Map)
-		case reader.entryCount == 1 || len(storedName) == 0:
+		case reader.entryCount == 1 || len(storedName) == 0 || strings.Contains(reader.text, name):
 			_, err = stored.resolveID(f.Map)
 		}
 		return err
@@ -212,17 +212,26 @@ func (r *listReader) formatRow(id placement.VolumeID) string {
 
 func keepEntry(entry) (bool, error) { return true, nil }
 
-// rewrite atomically replaces the file, which need not exist, with its comments, its header, the entries that isKept
-// accepts, and what appendRows writes. The caller must hold the lock.
+// rewrite commits the result of prepareRewrite.
 func (f File) rewrite(ctx context.Context, isKept func(entry) (bool, error), appendRows func(*listReader, io.Writer) error) error {
+	replacement, err := f.prepareRewrite(ctx, isKept, appendRows)
+	if err != nil {
+		return err
+	}
+	return replacement.Commit()
+}
+
+// prepareRewrite writes a replacement for the file, which need not exist, with its comments, its header, the entries that isKept
+// accepts, and what appendRows writes. The caller must hold the lock.
+func (f File) prepareRewrite(ctx context.Context, isKept func(entry) (bool, error), appendRows func(*listReader, io.Writer) error) (atomicfile.Replacement, error) {
 	reader := f.newReader(strings.NewReader(""))
 	if file, err := os.Open(f.Path); err == nil {
 		defer file.Close()
 		reader = f.newReader(file)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return atomicfile.Replacement{}, err
 	}
-	return atomicfile.WriteStream(f.Path, fileMode, func(file io.Writer) error {
+	return atomicfile.PrepareReplacement(f.Path, fileMode, func(file io.Writer) error {
 		output := bufio.NewWriterSize(file, maxRowSize)
 		reader.onOtherRow = func(text string) { fmt.Fprintln(output, text) }
 		err := reader.readEntries(ctx, func(stored entry) error {
@@ -237,37 +246,4 @@ func (f File) rewrite(ctx context.Context, isKept func(entry) (bool, error), app
 		}
 		return errors.Join(err, output.Flush())
 	})
-}
-
-// lock waits for the exclusive lock on a second file, because writers replace the inventory itself. The result unlocks it.
-func (f File) lock(ctx context.Context) (func(), error) {
-	if err := f.checkExists(); err != nil && !errors.Is(err, ErrNoInventory) {
-		return nil, err
-	}
-	path, err := atomicfile.ResolveSymlinks(f.Path)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, fileMode)
-	if err != nil {
-		return nil, err
-	}
-	unlock := func() { _ = atomicfile.UnlockAndClose(file) } // The file has no content to lose.
-	results := make(chan error)
-	go func() {
-		select {
-		case results <- unix.Flock(int(file.Fd()), unix.LOCK_EX):
-		case <-ctx.Done():
-			unlock()
-		}
-	}()
-	select {
-	case err := <-results:
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
-		}
-		return unlock, nil
-	case <-ctx.Done():
-		return nil, fmt.Errorf("wait for another command that is changing %s: %w", path, ctx.Err())
-	}
 }

@@ -16,6 +16,9 @@ var (
 
 // header has the indexes of a list's known columns.
 type header struct {
+	fields []string
+	// namesVolumeID is true if the heading of idColumns is more specific than "id".
+	namesVolumeID                           bool
 	idColumns, nameColumns, locationColumns []int
 	// columnCount omits the columns after the last heading.
 	columnCount int
@@ -24,7 +27,7 @@ type header struct {
 // parseHeader returns nil if no field is the heading of IDs or of names.
 func parseHeader(fields []string) *header {
 	headings := make([]string, len(fields))
-	h := &header{}
+	h := &header{fields: fields}
 	for index, field := range fields {
 		words := strings.FieldsFunc(field, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 		if headings[index] = strings.ToLower(strings.Join(words, "")); field != "" {
@@ -32,6 +35,7 @@ func parseHeader(fields []string) *header {
 		}
 	}
 	h.idColumns = findColumns(headings, idPatterns)
+	h.namesVolumeID = findColumns(headings, idPatterns[:1]) != nil
 	h.nameColumns = findColumns(headings, namePatterns)
 	h.locationColumns = findColumns(headings, locationPatterns)
 	if h.idColumns == nil && h.nameColumns == nil {
@@ -55,13 +59,18 @@ func findColumns(headings, patterns []string) (columns []int) {
 	return columns
 }
 
-// selectFields returns the name and the replica locations in a row. The last heading also covers the columns after it.
+// isLocationColumn lets the last heading also cover the columns after it.
+func (h *header) isLocationColumn(index int) bool {
+	return slices.Contains(h.locationColumns, min(index, h.columnCount-1))
+}
+
+// selectFields returns the name and the replica locations in a row.
 func (h *header) selectFields(fields []string) (name string, locations []string) {
 	for index, field := range fields {
 		if slices.Contains(h.nameColumns, index) {
 			name = field
 		}
-		if slices.Contains(h.locationColumns, min(index, h.columnCount-1)) {
+		if h.isLocationColumn(index) {
 			locations = slices.AppendSeq(locations, strings.FieldsFuncSeq(field, isSeparator))
 		}
 	}

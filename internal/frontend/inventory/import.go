@@ -2,18 +2,17 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 // progressStep is the number of listed volumes between two calls of OnProgress.
@@ -43,25 +42,46 @@ type entrySource func(visit func(entry) error) error
 
 // ImportList adds the listed volumes, either all or none. The counts refer to options.OutputPath if that is set.
 func (f File) ImportList(ctx context.Context, options ImportOptions) (Counts, error) {
-	output := File{options.OutputPath, f.Map}
-	if _, err := os.Stat(output.Path); !errors.Is(err, fs.ErrNotExist) && !isSameFile(f.Path, output.Path) {
-		if _, err := f.importEntries(ctx, output.newSource(ctx, nil), nil); err != nil {
-			return Counts{}, err
-		}
+	list, closeList, err := f.bufferList(ctx, options.List)
+	if err != nil {
+		return Counts{}, err
 	}
-	imported, err := f.importEntries(ctx, func(visit func(entry) error) error {
-		return options.List.readEntries(ctx, f.checkLocations, visit)
-	}, options.OnProgress)
-	if err == nil && output.Path != "" && !isSameFile(f.Path, output.Path) {
-		imported, err = output.importEntries(ctx, f.newSource(ctx, imported), nil)
+	defer closeList()
+	output := File{cmp.Or(options.OutputPath, f.Path), f.Map}
+	isSameFile, unlock, err := lockBoth(ctx, f, output)
+	if err != nil {
+		return Counts{}, err
 	}
-	return imported.counts, err
-}
-
-func isSameFile(firstPath, secondPath string) bool {
-	first, firstErr := os.Stat(firstPath)
-	second, secondErr := os.Stat(secondPath)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+	defer unlock()
+	var sources []entrySource
+	if !isSameFile && output.checkExists() == nil {
+		sources = append(sources, output.newSource(ctx, nil))
+	}
+	imported := newImporter(f, options.OnProgress)
+	replacement, err := imported.prepareImport(ctx, append(sources, func(visit func(entry) error) error {
+		return list.readEntries(ctx, f.checkLocations, visit)
+	})...)
+	if err != nil {
+		return Counts{}, err
+	}
+	defer replacement.Discard()
+	if isSameFile {
+		return imported.counts, replacement.Commit()
+	}
+	exported := newImporter(output, nil)
+	outputReplacement, err := exported.prepareImport(ctx, File{replacement.TemporaryPath, f.Map}.newSource(ctx, imported))
+	if err != nil {
+		return Counts{}, err
+	}
+	defer outputReplacement.Discard()
+	// The inventory goes first, so that no ID is published without it.
+	if err := replacement.Commit(); err != nil {
+		return Counts{}, err
+	}
+	if err := outputReplacement.Commit(); err != nil {
+		return Counts{}, fmt.Errorf("%s has all listed volumes, but %s was not replaced: %w", f.Path, output.Path, err)
+	}
+	return exported.counts, nil
 }
 
 // newSource returns the entries of f. Unless selection is nil, it omits those that were not in the list of that import.
@@ -102,38 +122,57 @@ type nameDigest [16]byte
 // importer streams both files. Its memory grows only by a digest and a key per volume.
 type importer struct {
 	File
-	volumes map[nameDigest]importedVolume
+	onProgress func(Counts)
+	volumes    map[nameDigest]importedVolume
+	// counts and checker describe the current source.
 	counts  Counts
+	checker *rowChecker
 }
 
 type importedVolume struct {
 	key placement.VolumeKey
-	// listLine is 0 until the volume is listed.
+	// listLine is 0 until the current source lists the volume.
 	listLine uint32
 }
 
-func (f File) importEntries(ctx context.Context, source entrySource, onProgress func(Counts)) (*importer, error) {
-	i := &importer{File: f, volumes: map[nameDigest]importedVolume{}}
-	unlock, err := f.lock(ctx)
-	if err != nil {
-		return i, err
-	}
-	defer unlock()
-	return i, f.rewrite(ctx, i.indexStoredEntry, func(layout *listReader, output io.Writer) error {
-		return source(func(listed entry) error {
-			id, err := i.importEntry(listed)
-			if err != nil {
+func newImporter(file File, onProgress func(Counts)) *importer {
+	return &importer{File: file, onProgress: onProgress, volumes: map[nameDigest]importedVolume{}}
+}
+
+// prepareImport writes a replacement for the file that also has the volumes of sources. The caller must hold the lock.
+func (i *importer) prepareImport(ctx context.Context, sources ...entrySource) (atomicfile.Replacement, error) {
+	return i.prepareRewrite(ctx, i.indexStoredEntry, func(layout *listReader, output io.Writer) error {
+		for _, source := range sources {
+			i.beginSource()
+			if err := source(func(listed entry) error { return i.appendEntry(listed, layout, output) }); err != nil {
 				return err
 			}
-			if !id.IsZero() {
-				fmt.Fprintln(output, layout.formatRow(id))
-			}
-			if onProgress != nil && (i.counts.New+i.counts.Existing)%progressStep == 0 {
-				onProgress(i.counts)
-			}
-			return f.checkCount(len(i.volumes))
-		})
+		}
+		return nil
 	})
+}
+
+func (i *importer) beginSource() {
+	if i.counts != (Counts{}) {
+		for digest, volume := range i.volumes {
+			i.volumes[digest] = importedVolume{key: volume.key}
+		}
+	}
+	i.counts, i.checker = Counts{}, newRowChecker(i.Map)
+}
+
+func (i *importer) appendEntry(listed entry, layout *listReader, output io.Writer) error {
+	id, err := i.importEntry(listed)
+	if err != nil {
+		return err
+	}
+	if !id.IsZero() {
+		fmt.Fprintln(output, layout.formatRow(id))
+	}
+	if i.onProgress != nil && (i.counts.New+i.counts.Existing)%progressStep == 0 {
+		i.onProgress(i.counts)
+	}
+	return i.checkCount(len(i.volumes))
 }
 
 func (i *importer) computeDigest(name []byte) nameDigest {
@@ -160,6 +199,9 @@ func (i *importer) importEntry(listed entry) (id placement.VolumeID, err error) 
 		if id, err = listed.resolveID(i.Map); err != nil {
 			return id, err
 		}
+		if err := i.checker.checkRowWithID(listed); err != nil {
+			return id, err
+		}
 		listed.name = id.Name()
 	}
 	digest := i.computeDigest([]byte(listed.name))
@@ -183,6 +225,9 @@ func (i *importer) importEntry(listed entry) (id placement.VolumeID, err error) 
 
 // generateID uses digest as the random part, so that the same map and list reproduce a lost file.
 func (i *importer) generateID(listed entry, digest nameDigest) (placement.VolumeID, error) {
+	if err := i.checker.checkRowWithoutID(listed); err != nil {
+		return placement.VolumeID{}, err
+	}
 	if len(listed.locations) == 0 {
 		return placement.VolumeID{}, listed.newError("%s, found %.80q without a location", expectedColumns, listed.name)
 	}

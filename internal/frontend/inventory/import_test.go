@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -147,25 +146,20 @@ func TestUnfinishedImportPublishesNothingAndExcludesOthers(t *testing.T) {
 	before := importList(t, file, sampleList, Counts{New: 2})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	reader, writer := io.Pipe()
-	unfinished := ImportOptions{List: List{"list.csv", reader}}
-	var progress Counts
-	unfinished.OnProgress = func(counts Counts) { progress = counts }
-	result := make(chan error, 1)
-	go func() {
-		_, err := file.ImportList(ctx, unfinished)
-		result <- errors.Join(err, reader.Close())
-	}()
+	var list strings.Builder
 	for index := range progressStep + 1000 {
-		fmt.Fprintf(writer, "volume-%d,p0/r0\n", index)
+		fmt.Fprintf(&list, "volume-%d,p0/r0\n", index)
 	}
-
-	requireLocked(t, file)
-	if readIDFile(t, file) != before {
-		t.Error("the ID file changed before the end of the list")
-	}
-	cancel()
-	if err := errors.Join(writer.Close(), <-result); !errors.Is(err, context.Canceled) || progress.New != progressStep {
+	var progress Counts
+	_, err := file.ImportList(ctx, ImportOptions{List: newList(list.String()), OnProgress: func(counts Counts) {
+		progress = counts
+		requireLocked(t, file)
+		if readIDFile(t, file) != before {
+			t.Error("the ID file changed before the end of the list")
+		}
+		cancel()
+	}})
+	if !errors.Is(err, context.Canceled) || progress.New != progressStep {
 		t.Errorf("ImportList returned %v after the progress %+v, expected context.Canceled after %d volumes", err, progress, progressStep)
 	}
 	importList(t, file, sampleList+"volume-0,p0/r0", Counts{New: 1, Existing: 2})

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -45,8 +46,13 @@ func (l List) readEntries(ctx context.Context, checkFirstRow func([]string) erro
 type entry struct {
 	position
 	idText    string
+	idColumn  int
 	name      string
 	locations []string
+	// fields is the whole row, or nil if only its leading ID was read.
+	fields []string
+	// header is nil if the list has none.
+	header *header
 }
 
 func (e entry) parseID() (placement.VolumeID, error) {
@@ -85,8 +91,7 @@ type listReader struct {
 
 	delimiter rune
 	// header is nil if the list has none.
-	header       *header
-	headerFields []string
+	header *header
 	// idColumn is -1 before the first ID.
 	idColumn   int
 	entryCount int
@@ -138,7 +143,7 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 		r.delimiter = r.detectDelimiter()
 	}
 	fields, err := r.parseFields(r.delimiter)
-	if err != nil || cmp.Or(fields...) == "" || slices.Equal(fields, r.headerFields) {
+	if err != nil || cmp.Or(fields...) == "" || r.header != nil && slices.Equal(fields, r.header.fields) {
 		return entry{}, false, err
 	}
 	if isFirstRow && !slices.ContainsFunc(fields, hasID) {
@@ -169,7 +174,18 @@ func (r *listReader) isIgnored(isFirstRow bool) bool {
 		fields, _ := r.parseFields(r.delimiter)
 		return parseHeader(fields) == nil // "#" is also the heading of row numbers.
 	}
-	return line == "" || line[0] == '#' || isFirstRow && strings.TrimRight(line, delimiters) == "sep="
+	return line == "" || line[0] == '#' && !r.beginsWithNameOfID() || isFirstRow && strings.TrimRight(line, delimiters) == "sep="
+}
+
+// beginsWithNameOfID reports whether the first field is the name in another field's ID. A spreadsheet does not quote a leading "#".
+func (r *listReader) beginsWithNameOfID() bool {
+	fields, _ := r.parseFields(r.delimiter) // A comment need not be valid CSV.
+	return slices.ContainsFunc(fields, func(field string) bool { return hasIDOfName(field, fields[0]) })
+}
+
+func hasIDOfName(field, name string) bool {
+	idText, _ := placement.CutVolumeID(field)
+	return idText != "" && bytes.Equal(normalizeName(placement.AppendVolumeName(nil, idText)), normalizeName([]byte(name)))
 }
 
 func hasID(field string) bool {
@@ -180,7 +196,7 @@ func hasID(field string) bool {
 // addHeaderOrTitle handles a leading row that is no entry because of cause.
 func (r *listReader) addHeaderOrTitle(fields []string, cause error) error {
 	if r.header = parseHeader(fields); r.header != nil {
-		r.headerFields, r.titleErrors = fields, nil
+		r.titleErrors = nil
 		if columns := r.header.nameColumns; len(columns) > 1 {
 			return r.newError("columns %d and %d both have the heading of the volumes' names; rename one", columns[0]+1, columns[1]+1)
 		}
@@ -195,12 +211,12 @@ func (r *listReader) addHeaderOrTitle(fields []string, cause error) error {
 }
 
 func (r *listReader) parseEntry(fields []string) (entry, error) {
-	parsed := entry{position: r.position}
+	parsed := entry{position: r.position, fields: fields, header: r.header}
 	switch columns := r.findIDColumns(fields); {
 	case len(columns) > 1:
 		return parsed, r.newError(`columns %d and %d both contain IDs; give the volumes' own the heading "volume_id"`, columns[0]+1, columns[1]+1)
 	case len(columns) == 1:
-		r.idColumn = columns[0]
+		r.idColumn, parsed.idColumn = columns[0], columns[0]
 		idText, _ := placement.CutVolumeID(fields[r.idColumn])
 		parsed.idText = cmp.Or(idText, fields[r.idColumn])
 	case r.header != nil:
@@ -219,6 +235,11 @@ func (r *listReader) findIDColumns(fields []string) (columns []int) {
 		case isHeaded && (strings.HasPrefix(field, placement.VolumeIDPrefix) || index == r.idColumn && field != ""):
 			return []int{index}
 		case isHeaded && field == "":
+			// An ID in another column can be that of another volume.
+			name, _ := r.header.selectFields(fields)
+			if other := slices.IndexFunc(fields, func(field string) bool { return hasIDOfName(field, name) }); other >= 0 {
+				return []int{other}
+			}
 			return nil
 		case hasID(field):
 			columns = append(columns, index)

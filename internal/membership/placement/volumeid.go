@@ -113,6 +113,11 @@ func CutVolumeID(text string) (idText, rest string) {
 	return text[:len(text)-len(rest)], rest
 }
 
+// FormatSuffixStart returns the text that follows the name in every ID of cluster.
+func FormatSuffixStart(cluster ClusterID) string {
+	return "." + suffixEncoding.EncodeToString(cluster[:homeOffset])[:homeOffset*8/5]
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (id VolumeID) MarshalText() ([]byte, error) { return []byte(id.text), nil }
 
@@ -212,6 +217,12 @@ func searchVolumeID(name []byte, suffix [suffixSize]byte, home *Home, cells []Ce
 		}
 		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
 	}
+}
+
+// HasLocation reports whether location is a pod of m, or a rack in one.
+func (m *Map) HasLocation(location string) bool {
+	_, isKnown := m.findServingPod(location)
+	return isKnown
 }
 
 // CheckReplicaLocations returns the error that GenerateVolumeID would return for replicaLocations.

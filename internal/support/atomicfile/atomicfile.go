@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -17,12 +18,41 @@ import (
 // An existing file keeps its permissions and its owner, so that a service can still read a
 // file that root has replaced. A symbolic link is followed.
 func Write(path string, data []byte, mode fs.FileMode) error {
-	return WriteStream(path, mode, newContentWriter(data))
+	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) })
 }
 
-// WriteStream is Write with the content that writeContent produces. If that fails, path is unchanged.
-func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
-	return replaceFile(path, writeContent, func(file *os.File) error { return copyAttributes(file, path, mode) })
+// Replacement is the synced content that Commit gives to a file.
+type Replacement struct {
+	TemporaryPath string
+	path          string
+}
+
+// PrepareReplacement is the part of Write that leaves path unchanged, with the content that writeContent produces.
+// The caller must call Commit or Discard.
+func PrepareReplacement(path string, mode fs.FileMode, writeContent func(io.Writer) error) (Replacement, error) {
+	return prepareReplacement(path, writeContent, func(file *os.File) error { return copyAttributes(file, path, mode) })
+}
+
+// Commit durably replaces the file.
+func (r Replacement) Commit() error {
+	if err := os.Rename(r.TemporaryPath, r.path); err != nil {
+		return errors.Join(err, os.Remove(r.TemporaryPath))
+	}
+	return SyncDirectory(filepath.Dir(r.path))
+}
+
+// Discard removes the temporary file. It has no effect after Commit.
+func (r Replacement) Discard() { _ = os.Remove(r.TemporaryPath) }
+
+// RemoveAbandonedReplacements removes the temporary files of killed writers of path, which is no symbolic link.
+// The caller must exclude other writers.
+func RemoveAbandonedReplacements(path string) {
+	entries, _ := os.ReadDir(filepath.Dir(path)) // A file that stays only takes space.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), formatTemporaryPrefix(path)) {
+			_ = os.Remove(filepath.Join(filepath.Dir(path), entry.Name()))
+		}
+	}
 }
 
 // WriteOwned is Write for a file that only this process's user needs: that user always becomes its owner,
@@ -49,18 +79,20 @@ func newContentWriter(data []byte) func(io.Writer) error {
 }
 
 func replaceFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) error {
+	replacement, err := prepareReplacement(path, writeContent, setAttributes)
+	if err != nil {
+		return err
+	}
+	return replacement.Commit()
+}
+
+func prepareReplacement(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) (Replacement, error) {
 	path, err := ResolveSymlinks(path)
 	if err != nil {
-		return err
+		return Replacement{}, err
 	}
 	temporaryPath, err := writeTemporaryFile(path, writeContent, setAttributes)
-	if err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
-	}
-	return SyncDirectory(filepath.Dir(path))
+	return Replacement{temporaryPath, path}, err
 }
 
 func formatTemporaryPrefix(path string) string { return "." + filepath.Base(path) + ".pending-" }

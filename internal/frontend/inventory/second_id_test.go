@@ -1,0 +1,73 @@
+package inventory
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestImportGeneratesNoIDForRowThatMayHaveOne(t *testing.T) {
+	file := newFile(t)
+	first, second := generateID(t, file, "disk-1").String(), generateID(t, file, "disk-2").String()
+	replacer := strings.NewReplacer("FIRST", first, "SECOND", second, "TRUNCATED", second[:len(second)-1], "HEADLESS", second[2:], "CAPITALIZED", "V"+second[1:])
+	for list, expectedError := range map[string]string{
+		"name,rack,lease\ndisk-1,p0/r1,FIRST\ndisk-2,p0/r1,TRUNCATED\n":  "list.csv:3: column 3",
+		"name,rack,lease\ndisk-2,p0/r1,TRUNCATED\n":                      "list.csv:2: column 3",
+		"name,rack,lease\ndisk-2,p0/r1,HEADLESS\n":                       "list.csv:2: column 3",
+		"name,rack,volume_id\ndisk-2,p0/r1,CAPITALIZED\n":                "list.csv:2: column 3",
+		"name,rack,notes\ndisk-2,p0/r1,its ID is SECOND\n":               "list.csv:2: column 3",
+		"CAPITALIZED,p0/r1\n":                                            "list.csv:1: column 1",
+		"id,name,rack,lease\n,renamed,p0/r1,SECOND\n":                    "list.csv:2: column 4",
+		"name,rack,lease\ndisk-1,p0/r1,FIRST\ndisk-2,p0/r1,#REF!\n":      "list.csv:3: column 3",
+		"name,rack,volume_id\ndisk-2,p0/r1,#REF!\ndisk-1,p0/r1,FIRST\n":  "list.csv:2: column 3",
+		"volume_id,name,rack,parent\n,clone,p0/r1,TRUNCATED\nFIRST,,,\n": "list.csv:2: column 4",
+	} {
+		_, err := file.ImportList(t.Context(), ImportOptions{List: newList(replacer.Replace(list))})
+		requireInputError(t, err, expectedError)
+		if os.Remove(file.Path) == nil {
+			t.Errorf("the import of %q has created the inventory", list)
+		}
+	}
+}
+
+func TestImportFindsIDBesideEmptyIDColumn(t *testing.T) {
+	for _, heading := range []string{"ID", "Volume ID"} {
+		file := newFile(t)
+		id := generateID(t, file, "disk")
+		importList(t, file, heading+",Name,Rack,Lease\n,disk,p0/r1,"+id.String(), Counts{New: 1})
+		requireIDs(t, file, id)
+	}
+}
+
+func TestImportGeneratesIDForCloneOfVolume(t *testing.T) {
+	file := newFile(t)
+	parent := createVolume(t, file, "parent")
+	importList(t, file, "volume_id,name,rack,parent\n,clone,p0/r1,"+parent.String(), Counts{New: 1})
+}
+
+func TestNameWithCommentSignKeepsItsID(t *testing.T) {
+	file := newFile(t)
+	stored, disabled := generateID(t, file, "#1 scratch"), generateID(t, file, "disabled")
+	// Release d0ca6e42 wrote the first row without quotes.
+	requireNoError(t, os.WriteFile(file.Path, []byte("name,volume_id\n#1 scratch,"+stored.String()+"\n#disabled,"+disabled.String()+"\n"), 0o600))
+	added := createVolume(t, file, "#2 scratch")
+	requireIDs(t, file, createVolume(t, file, "#1 scratch"), createVolume(t, file, "#2 scratch"))
+	requireIDs(t, file, stored, added)
+}
+
+func TestCreateRefusesNameWhoseStoredIDIsDamaged(t *testing.T) {
+	file := newFile(t)
+	createVolume(t, file, "first")
+	createVolume(t, file, "disk-2")
+	requireNoError(t, os.WriteFile(file.Path, []byte(strings.Replace(readIDFile(t, file), "vl1.disk-2", "vl1.dsk-2", 1)), 0o600))
+	_, err := file.AddID(t.Context(), generateID(t, file, "disk-2"))
+	requireInputError(t, err, "ids.csv:2: invalid volume ID")
+}
+
+func TestImportRefusesLocationInIgnoredColumn(t *testing.T) {
+	for _, heading := range []string{"Replica 2 (DR)", "Backup replica", "Mirror rack"} {
+		_, err := newFile(t).ImportList(t.Context(), ImportOptions{List: newList("Name,Replica 1," + heading + "\ndisk,p0/r1,p1/r1\n")})
+		requireInputError(t, err, `list.csv:2: column 3 ("`+heading+`")`)
+	}
+	importList(t, newFile(t), "Name,Pod,Replica 1,Primary,Notes\ndisk,p0,p0/r1,p0/r1,n/a\n", Counts{New: 1})
+}
