@@ -81,7 +81,7 @@ func loadClusterFiles(command *cobra.Command) (view *clusterView, stored control
 // surveyCluster asks all acceptors for their status and census, and keeps the newest map.
 func (v *clusterView) surveyCluster(ctx context.Context) (control.Survey, error) {
 	v.client.Keyring = keyring.Reload(v.settings.KeyringFile, v.client.Keyring)
-	survey, err := v.client.SurveyFleet(ctx, v.m)
+	survey, err := control.RepeatWhileMapIsAdopted(ctx, func() (control.Survey, error) { return v.client.SurveyFleet(ctx, v.m) })
 	if err == nil {
 		v.m = survey.Map
 	}

@@ -47,7 +47,7 @@ func runVolumeDelete(command *cobra.Command, selectors []string) error {
 	case err != nil:
 		return err
 	case slices.ContainsFunc(deletion.Refused, func(finding inventory.Finding) bool { return finding.State == inventory.StateNoMajority }):
-		return errors.Join(errors.New("some volumes were not deleted, because no voting majority of their cells has answered"), deletion.AcceptorErr)
+		return errors.Join(errors.New("some volumes were not deleted, because no voting majority of their cells has answered"), deletion.NonVoterErr)
 	case deletion.AcceptorErr != nil:
 		fmt.Fprintln(command.ErrOrStderr(), "warning: an acceptor keeps the state of these volumes until it restarts, or until you delete their IDs again:", deletion.AcceptorErr)
 	}

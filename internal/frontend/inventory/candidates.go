@@ -33,7 +33,7 @@ func (c *Cluster) VisitCandidates(ctx context.Context, server string, visit func
 		}
 	}
 	if missingCount > 0 {
-		return errors.Join(fmt.Errorf("%w, because no voting majority of %d cells has answered", ErrIncomplete, missingCount), findFailure(c.Map, results))
+		return errors.Join(fmt.Errorf("%w, because no voting majority of %d cells has answered", ErrIncomplete, missingCount), findNonVoter(c.Map, results))
 	}
 	return nil
 }

@@ -81,7 +81,11 @@ func (c *Cluster) CheckVolumes(ctx context.Context, path string, lookUpBatch Loo
 		}
 		return err
 	})
-	if err := tasks.Wait(); err != nil {
+	err := tasks.Wait()
+	if err == nil && c.Map != file.Map {
+		volumes, err = newVolumeIndex(c.Map, volumes.ids) // The newer map may have moved volumes.
+	}
+	if err != nil {
 		return Report{}, err
 	}
 	quorums := findQuorums(c.Map, results)
@@ -90,7 +94,7 @@ func (c *Cluster) CheckVolumes(ctx context.Context, path string, lookUpBatch Loo
 		return Report{}, err
 	}
 	report := volumes.buildReport(quorums)
-	report.Path, report.AcceptorErr = path, findFailure(c.Map, results)
+	report.Path, report.AcceptorErr = path, findNonVoter(c.Map, results)
 	return report, nil
 }
 

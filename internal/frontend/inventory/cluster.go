@@ -10,9 +10,20 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
+// AcceptorClient is the part of control.Client that a Cluster uses.
+type AcceptorClient interface {
+	GetStatus(ctx context.Context, member placement.Acceptor) (control.Status, error)
+	ProbeStatus(ctx context.Context, member placement.Acceptor) (control.Status, error)
+	GetMap(ctx context.Context, address string, aboveVersion uint64) (control.SignedMap, error)
+	ListLiveKeys(ctx context.Context, member placement.Acceptor) (control.LiveKeys, error)
+	ListCandidates(ctx context.Context, member placement.Acceptor, server string) (control.Candidates, error)
+	SelectIdleKeys(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) ([]placement.VolumeKey, error)
+	DeleteVolumes(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error
+}
+
 // Cluster is how this host reaches a cluster.
 type Cluster struct {
-	Client control.Client
+	Client AcceptorClient
 	// Map may be out of date.
 	Map *placement.Map
 }
@@ -31,12 +42,26 @@ func hasQuorum(cell *placement.Cell, members memberSet) bool {
 type answer[T any] struct {
 	value T
 	// votes has the acceptor's bits for each cell in which it voted throughout the call. Elsewhere, a missing record proves nothing.
-	votes      []memberSet
+	votes []memberSet
+	// status precedes the call, and mapVersion follows it.
+	status     control.Status
 	mapVersion uint64
 }
 
 // callAcceptors returns the result of call for each acceptor of c.Map. If one has a newer map, it sets c.Map and starts over.
-func callAcceptors[T any](ctx context.Context, c *Cluster, call func(placement.Acceptor) (T, error)) ([]control.Result[answer[T]], error) {
+func callAcceptors[T any](ctx context.Context, c *Cluster, call func(placement.Acceptor) (T, error)) (results []control.Result[answer[T]], err error) {
+	_, err = control.RepeatWhileMapIsAdopted(ctx, func() (control.Survey, error) {
+		results, err = callAtNewestMap(ctx, c, call)
+		survey := control.Survey{Map: c.Map}
+		for _, result := range results {
+			survey.Statuses = append(survey.Statuses, control.Result[control.Status]{Value: result.Value.status, Err: result.Err})
+		}
+		return survey, err
+	})
+	return results, err
+}
+
+func callAtNewestMap[T any](ctx context.Context, c *Cluster, call func(placement.Acceptor) (T, error)) ([]control.Result[answer[T]], error) {
 	for {
 		results := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (answer[T], error) { return callAcceptor(ctx, c, member, call) })
 		index := slices.IndexFunc(results, func(result control.Result[answer[T]]) bool { return result.Value.mapVersion > c.Map.Version })
@@ -52,7 +77,8 @@ func callAcceptors[T any](ctx context.Context, c *Cluster, call func(placement.A
 }
 
 func callAcceptor[T any](ctx context.Context, c *Cluster, member placement.Acceptor, call func(placement.Acceptor) (T, error)) (answer[T], error) {
-	before, err := c.Client.GetStatus(ctx, member)
+	// Leases use only UDP, so a member that answers only on TCP does not vote.
+	before, err := c.Client.ProbeStatus(ctx, member)
 	if err != nil || before.MapVersion > c.Map.Version {
 		return answer[T]{mapVersion: before.MapVersion}, err
 	}
@@ -67,13 +93,13 @@ func callAcceptor[T any](ctx context.Context, c *Cluster, member placement.Accep
 	if after.Incarnation != before.Incarnation {
 		return answer[T]{}, fmt.Errorf("acceptor %s has restarted during the call", member.Name)
 	}
-	return answer[T]{value, listVotes(c.Map, before), after.MapVersion}, nil
+	return answer[T]{value, listVotes(c.Map, before), before, after.MapVersion}, nil
 }
 
 func listVotes(m *placement.Map, status control.Status) []memberSet {
 	votes := make([]memberSet, len(m.Cells))
 	for id, cell := range m.Cells {
-		if status.MapVersion < cell.Epoch || !status.IsVoting() {
+		if !status.IsVotingIn(&cell) {
 			continue
 		}
 		for setIndex, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {
@@ -85,19 +111,37 @@ func listVotes(m *placement.Map, status control.Status) []memberSet {
 	return votes
 }
 
-// findQuorums reports for each cell of m whether a quorum of voting members has answered.
-func findQuorums[T any](m *placement.Map, results []control.Result[answer[T]]) []bool {
+// listVoters returns for each cell of m the voting members that have answered.
+func listVoters[T any](m *placement.Map, results []control.Result[answer[T]]) []memberSet {
 	voters := make([]memberSet, len(m.Cells))
 	for _, result := range results {
 		for id, votes := range result.Value.votes {
 			voters[id] |= votes
 		}
 	}
+	return voters
+}
+
+// findQuorums reports for each cell of m whether a quorum of voting members has answered.
+func findQuorums[T any](m *placement.Map, results []control.Result[answer[T]]) []bool {
 	quorums := make([]bool, len(m.Cells))
-	for id := range quorums {
-		quorums[id] = hasQuorum(&m.Cells[id], voters[id])
+	for id, voters := range listVoters(m, results) {
+		quorums[id] = hasQuorum(&m.Cells[id], voters)
 	}
 	return quorums
+}
+
+// findNonVoter is findFailure that also reports an acceptor that has answered, but does not vote.
+func findNonVoter[T any](m *placement.Map, results []control.Result[answer[T]]) error {
+	if err := findFailure(m, results); err != nil {
+		return err
+	}
+	for _, result := range results {
+		if status := result.Value.status; m.IsCellMember(status.ID) && !status.IsVoting() {
+			return fmt.Errorf("acceptor %s: %s", status.Name, status.Describe())
+		}
+	}
+	return nil
 }
 
 // findFailure returns the error of the first acceptor of m whose call has failed, or nil.

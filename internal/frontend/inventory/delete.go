@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
@@ -89,27 +90,25 @@ type Deletion struct {
 	Refused []Finding
 	// AcceptorErr is the failure of some acceptor, or nil. That acceptor may keep the state of the deleted volumes.
 	AcceptorErr error
+	// NonVoterErr says why some member did not vote, or is nil. It may explain StateNoMajority.
+	NonVoterErr error
 }
 
-// DeleteVolumes deletes those of ids for which a voting majority knows neither a holder nor a standby. It frees their
+// releaseDelay is the time that a member gets for a release that a majority has already acknowledged.
+const releaseDelay = time.Second
+
+// DeleteVolumes deletes those of ids for which a voting majority has answered, and no voter knows a holder or a standby. It frees their
 // state at the acceptors before it removes them from the inventory at path, so an interrupted call can be repeated. It overwrites ids.
 func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placement.VolumeID) (Deletion, error) {
-	volumes, err := newVolumeIndex(c.Map, ids)
+	volumes, results, err := c.collectIdleVotes(ctx, ids)
+	if err == nil && volumes.hasDissentingMinority(c.Map, listVoters(c.Map, results)) {
+		time.Sleep(releaseDelay)
+		volumes, results, err = c.collectIdleVotes(ctx, volumes.ids)
+	}
 	if err != nil {
 		return Deletion{}, err
 	}
-	results, err := callAcceptors(ctx, c, func(member placement.Acceptor) (idleKeys []placement.VolumeKey, err error) {
-		err = c.sendKeys(member, volumes.volumes, func(keys []placement.VolumeKey) error {
-			selected, err := c.Client.SelectIdleKeys(ctx, member, keys)
-			idleKeys = append(idleKeys, selected...)
-			return err
-		})
-		return idleKeys, err
-	})
-	if err != nil {
-		return Deletion{}, err
-	}
-	deleted, refused := volumes.selectIdleVolumes(c.Map, results)
+	deleted, refused := volumes.selectIdleVolumes(c.Map, listVoters(c.Map, results))
 	failures := map[placement.MemberID]error{} // A second call would wait for the same timeout.
 	for index, result := range results {
 		failures[c.Map.Acceptors[index].ID] = result.Err
@@ -123,7 +122,35 @@ func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placemen
 		})
 	})
 	removedCount, err := File{path, c.Map}.removeVolumes(ctx, deleted)
-	return Deletion{removedCount, len(deleted) - removedCount, refused, findFailure(c.Map, acknowledgements)}, err
+	return Deletion{removedCount, len(deleted) - removedCount, refused, findFailure(c.Map, acknowledgements), findNonVoter(c.Map, results)}, err
+}
+
+// collectIdleVotes sets the evidence of each volume to the voters that know neither a holder nor a standby.
+func (c *Cluster) collectIdleVotes(ctx context.Context, ids []placement.VolumeID) (volumeIndex, []control.Result[answer[[]placement.VolumeKey]], error) {
+	m := c.Map
+	volumes, err := newVolumeIndex(m, ids)
+	if err != nil {
+		return volumes, nil, err
+	}
+	results, err := callAcceptors(ctx, c, func(member placement.Acceptor) (idleKeys []placement.VolumeKey, err error) {
+		err = c.sendKeys(member, volumes.volumes, func(keys []placement.VolumeKey) error {
+			selected, err := c.Client.SelectIdleKeys(ctx, member, keys)
+			idleKeys = append(idleKeys, selected...)
+			return err
+		})
+		return idleKeys, err
+	})
+	if err == nil && c.Map != m {
+		return c.collectIdleVotes(ctx, volumes.ids) // The newer map may have moved volumes.
+	}
+	for _, result := range results {
+		for _, key := range result.Value.value {
+			if volume := volumes.findSlot(key); volume.isUsed {
+				volume.evidence |= result.Value.votes[volume.Cell]
+			}
+		}
+	}
+	return volumes, results, err
 }
 
 // sendKeys calls send with batches of the keys of those volumes whose cells have member.
@@ -142,24 +169,22 @@ func (c *Cluster) sendKeys(member placement.Acceptor, volumes []*indexedVolume, 
 	return nil
 }
 
-// selectIdleVolumes needs only a majority, because that intersects every holder's, while a minority can have missed a release.
-func (v volumeIndex) selectIdleVolumes(m *placement.Map, results []control.Result[answer[[]placement.VolumeKey]]) (idle []*indexedVolume, others []Finding) {
-	for _, result := range results {
-		for _, key := range result.Value.value {
-			if volume := v.findSlot(key); volume.isUsed {
-				volume.evidence |= result.Value.votes[volume.Cell]
-			}
-		}
-	}
-	quorums := findQuorums(m, results)
+func (v volumeIndex) hasDissentingMinority(m *placement.Map, voters []memberSet) bool {
+	return slices.ContainsFunc(v.volumes, func(volume *indexedVolume) bool {
+		return volume.evidence != voters[volume.Cell] && hasQuorum(&m.Cells[volume.Cell], volume.evidence)
+	})
+}
+
+// selectIdleVolumes needs every voter's consent, because a server that is cut off from a majority still runs.
+func (v volumeIndex) selectIdleVolumes(m *placement.Map, voters []memberSet) (idle []*indexedVolume, others []Finding) {
 	for index, volume := range v.volumes {
 		switch {
-		case hasQuorum(&m.Cells[volume.Cell], volume.evidence):
-			idle = append(idle, volume)
-		case quorums[volume.Cell]:
+		case !hasQuorum(&m.Cells[volume.Cell], voters[volume.Cell]):
+			others = append(others, Finding{v.ids[index], StateNoMajority})
+		case volume.evidence != voters[volume.Cell]:
 			others = append(others, Finding{v.ids[index], StateInUse})
 		default:
-			others = append(others, Finding{v.ids[index], StateNoMajority})
+			idle = append(idle, volume)
 		}
 	}
 	return idle, others

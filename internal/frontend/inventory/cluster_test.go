@@ -1,0 +1,88 @@
+package inventory
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+// fakeAcceptors enforce newest from adoptedAt on, and before that the preceding version. They have no records, except that the members of heldCell hold every key.
+type fakeAcceptors struct {
+	AcceptorClient
+	newest    *placement.Map
+	adoptedAt time.Time
+	heldCell  placement.Cell
+}
+
+func (a fakeAcceptors) GetStatus(_ context.Context, member placement.Acceptor) (control.Status, error) {
+	status := control.Status{ID: member.ID, State: control.StateReady, MapVersion: a.newest.Version}
+	if time.Now().Before(a.adoptedAt) {
+		status.MapVersion--
+	}
+	return status, nil
+}
+
+func (a fakeAcceptors) ProbeStatus(ctx context.Context, member placement.Acceptor) (control.Status, error) {
+	return a.GetStatus(ctx, member)
+}
+
+func (a fakeAcceptors) GetMap(context.Context, string, uint64) (control.SignedMap, error) {
+	return control.SignedMap{Map: a.newest}, nil
+}
+
+func (fakeAcceptors) ListLiveKeys(context.Context, placement.Acceptor) (control.LiveKeys, error) {
+	return nil, nil
+}
+
+func (a fakeAcceptors) SelectIdleKeys(_ context.Context, member placement.Acceptor, keys []placement.VolumeKey) ([]placement.VolumeKey, error) {
+	if a.heldCell.HasMember(member.ID) {
+		return nil, nil
+	}
+	return keys, nil
+}
+
+func (fakeAcceptors) DeleteVolumes(context.Context, placement.Acceptor, []placement.VolumeKey) error {
+	return nil
+}
+
+func TestCheckWaitsForMembersThatLackNewMap(t *testing.T) {
+	for delay, expected := range map[time.Duration]State{2 * time.Second: StateFree, time.Hour: StateNoMajority} {
+		synctest.Test(t, func(t *testing.T) {
+			file := newFile(t)
+			id := createVolume(t, file, "disk")
+			joint, err := file.Map.DeriveNext(func(next *placement.Map) {
+				for index := range next.Cells {
+					next.Cells[index].NextMembers = slices.Clone(next.Cells[index].Members[:3])
+				}
+			})
+			requireNoError(t, err)
+			cluster := Cluster{fakeAcceptors{newest: joint, adoptedAt: time.Now().Add(delay)}, joint}
+			if report, err := cluster.CheckVolumes(t.Context(), file.Path, nil); err != nil || !slices.Equal(report.Findings, []Finding{{id, expected}}) {
+				t.Errorf("with a delay of %v, the findings are %v and the error is %v, expected %v", delay, report.Findings, err, expected)
+			}
+		})
+	}
+}
+
+func TestDeletionWithOldMapAsksCurrentCellOfMovedVolume(t *testing.T) {
+	file := newFile(t)
+	id := createVolume(t, file, "disk")
+	ref, err := file.Map.Resolve(id)
+	requireNoError(t, err)
+	target := file.Map.Homes[1].FirstCell
+	moved, err := file.Map.DeriveNext(func(next *placement.Map) {
+		next.ConvertLegacy(placement.Signer{1})
+		next.Forwarding.Volumes = []placement.ForwardedVolume{{Key: ref.Key, HomeCell: ref.Cell, Cell: target, Target: target}}
+	})
+	requireNoError(t, err)
+	cluster := Cluster{fakeAcceptors{newest: moved, heldCell: moved.Cells[target]}, file.Map}
+	deletion, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{id})
+	if err != nil || !slices.Equal(deletion.Refused, []Finding{{id, StateInUse}}) {
+		t.Errorf("DeleteVolumes = %+v, %v; expected a refusal with StateInUse", deletion, err)
+	}
+}
