@@ -17,10 +17,15 @@ import (
 const (
 	requestAuthHeader  = "Volease-Request-Auth"
 	responseAuthHeader = "Volease-Response-Auth"
+	// clusterHeader names the cluster of an acceptor that rejects a request. It is not authenticated.
+	clusterHeader = "Volease-Cluster"
 )
 
 // ErrUnauthenticated means that a request or a response failed authentication.
 var ErrUnauthenticated = errors.New("authentication failed")
+
+// ErrKeyRejected is the case of ErrUnauthenticated in which an acceptor of the caller's cluster seems to have answered.
+var ErrKeyRejected = fmt.Errorf("%w", ErrUnauthenticated)
 
 // requestAuth is the content of requestAuthHeader, in big-endian order and base64.
 type requestAuth struct {
@@ -36,6 +41,8 @@ type requestAuth struct {
 type exchange struct {
 	auth   requestAuth
 	secret [32]byte
+	// sender is set by verifyRequest.
+	sender credential
 }
 
 // signRequest sets requestAuthHeader, using the primary key of keys.
@@ -73,13 +80,13 @@ func verifyRequest(request *http.Request, keys *keyring.Keyring) (exchange, erro
 	if !found {
 		return exchange{}, ErrUnauthenticated
 	}
-	secrets := [][32]byte{key.Secret}
-	if id := received.auth.CredentialID; id != 0 {
-		// Both kinds of credential may only read, so the request does not tell them apart.
-		secrets = [][32]byte{keyring.DeriveReaderSecret(key.Secret, id), keyring.DeriveServerSecret(key.Secret, id)}
+	id := received.auth.CredentialID
+	secrets := map[credential][32]byte{{}: key.Secret}
+	if id != 0 { // Only the MAC tells the two kinds of credential apart.
+		secrets = map[credential][32]byte{{id, false}: keyring.DeriveReaderSecret(key.Secret, id), {id, true}: keyring.DeriveServerSecret(key.Secret, id)}
 	}
-	for _, secret := range secrets {
-		received.secret = secret
+	for sender, secret := range secrets {
+		received.sender, received.secret = sender, secret
 		expected := received.computeRequestMAC(request, keys.ClusterID)
 		if hmac.Equal(expected[:], received.auth.MAC[:]) {
 			return received, nil
