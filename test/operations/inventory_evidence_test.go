@@ -13,7 +13,7 @@ func TestMembersWithoutUDPAreNoEvidenceOfFreeVolume(t *testing.T) {
 		cluster, _ := startCluster(t)
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "create", "disk", "--replica", "a/p0/r0"), 0)
 		dropTraffic(t, "ip daddr %v meta l4proto udp", cluster.Map.Acceptors[:3])
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "list", "--without-primary"), 1, "disk\tno_majority", "does not answer on UDP")
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "list", "--without-primary"), 1, "disk\tno_majority", "but not on UDP")
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "delete", "disk"), 1, "Deleted 0 volumes")
 	})
 }
