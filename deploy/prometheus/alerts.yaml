@@ -3,16 +3,50 @@
 groups:
   - name: volease
     rules:
-      - alert: VoleaseCellWithoutMajority
+      # Scrapes fall on both sides of a change of the map, so a member counts for 45 s after its last vote in a set.
+      # One that no prober reaches on UDP does not count.
+      - record: job_cell:volease:recent_voters
         expr: |
-          count by (job) (count by (job, cell) (
-            sum by (job, cell, set) (volease_acceptor_cell_voting{size="5"}) < 3
-            or sum by (job, cell, set) (volease_acceptor_cell_voting{size="3"}) < 2
+          sum by (job, cell, set, size) (
+            (max_over_time(volease_acceptor_cell_voting[45s]) or volease_acceptor_cell_voting)
+            unless on (job, instance) (volease_acceptor_info and on (job, member) max by (job, member) (
+              max_over_time(volease_acceptor_peer_udp_reachable[45s]) or volease_acceptor_peer_udp_reachable
+            ) == 0)
+          )
+
+      - record: job_cell:volease:has_majority
+        expr: group by (job, cell, set) (job_cell:volease:recent_voters{size="5"} >= 3 or job_cell:volease:recent_voters{size="3"} >= 2)
+
+      # The next set counts once the cell has been joint for so long that all its members were scraped.
+      - record: job:volease:available_cells
+        expr: |
+          count by (job) (job_cell:volease:has_majority{set="current"} unless on (job, cell) (
+            volease_acceptor_cell_voting{set="next"} and volease_acceptor_cell_voting offset 30s and volease_acceptor_cell_voting offset 1m
+            unless on (job, cell) job_cell:volease:has_majority{set="next"}
           ))
-        for: 1m
+
+      # A cell whose members are all down has no series of its own.
+      - record: job:volease:cells
+        expr: |
+          max by (job) (min_over_time(volease_acceptor_map_cells[45s]) or volease_acceptor_map_cells)
+          or count by (job) (group by (job, cell) (job_cell:volease:recent_voters))
+
+      - alert: VoleaseCellWithoutMajority
+        expr: (job:volease:cells - job:volease:available_cells or job:volease:cells) > 0
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Cells without a voting majority: {{ $value }}"
+
+      - alert: VoleaseAllAcceptorsDown
+        # Service discovery can remove the targets, and with them "up".
+        expr: |
+          group by (job) (up{job=~"volease.*"} or last_over_time(volease_acceptor_records[1h]))
+          unless on (job) volease_acceptor_records
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No acceptor of the cluster answers"
 
       # What a majority of each cell reports. A minority may be cut off, or learn of a new term late.
       - record: job_state:volease:leases
@@ -24,8 +58,10 @@ groups:
 
       - alert: VoleaseVolumesWithoutPrimary
         # Every acceptor repeats the controller's result. The median omits those that have missed the latest one.
-        expr: quantile by (job) (0.5, volease_inventory_volumes{state="without_primary"}) > 0
-        for: 45s
+        # The second line applies while the controller or the acceptors do not report the first metric.
+        expr: |
+          (quantile by (job) (0.5, volease_inventory_frozen_volumes)
+            or quantile by (job) (0.5, volease_inventory_volumes{state="without_primary"} * (volease_inventory_volumes offset 45s > bool 0))) > 0
         labels: {severity: critical}
         annotations:
           summary: "Volumes of the inventory without a primary: {{ $value }}"
@@ -82,6 +118,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Leases that ended without a release in the last 5 minutes: {{ $value }}"
+
+      - alert: VoleaseLeasesNotTakenOver
+        # Without a check of the inventory, only the number of leases shows that a failed holder's volumes are frozen.
+        expr: |
+          sum by (job) (max_over_time(job_state:volease:leases{state="renewed"}[5m]) - job_state:volease:leases{state="renewed"}) > 0
+          and on (job) ALERTS{alertname="VoleaseHolderFailed"}
+          unless on (job) volease_inventory_checked == 1
+        for: 45s
+        labels: {severity: critical}
+        annotations:
+          summary: "Leases that failed and have no new holder: {{ $value }}"
 
       - alert: VoleaseFastFailoverUnavailable
         # A server that keeps falling back is in that mode at most scrapes, but not at all.

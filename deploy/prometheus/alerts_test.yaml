@@ -293,3 +293,108 @@ tests:
         exp_alerts:
           - exp_labels: {job: volease, severity: warning}
             exp_annotations: {summary: "Servers keep losing their liveness leases, which pauses their I/O"}
+
+  - name: all members of cell 0 stop after 5 minutes, and all acceptors after 10
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="3"}', values: 1x19 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="3"}', values: 1x19 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="c", cell="1", set="current", size="3"}', values: 1x39 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="1", set="current", size="3"}', values: 1x39 stale}
+      - {series: 'volease_acceptor_map_cells{job="volease", instance="c"}', values: 2x39 stale}
+      - {series: 'volease_acceptor_records{job="volease", instance="c"}', values: 0x39 stale}
+      - {series: 'up{job="volease", instance="c"}', values: 1x39 0x400}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: VoleaseCellWithoutMajority}
+      - eval_time: 7m
+        alertname: VoleaseCellWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Cells without a voting majority: 1"}
+      - {eval_time: 9m, alertname: VoleaseAllAcceptorsDown}
+      - eval_time: 12m
+        alertname: VoleaseAllAcceptorsDown
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "No acceptor of the cluster answers"}
+      - eval_time: 100m
+        alertname: VoleaseAllAcceptorsDown
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "No acceptor of the cluster answers"}
+
+  - name: two cells are replaced a minute apart, and each evaluation sees the old members after a change and the new ones before it
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="3"}', values: 1x7 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="3"}', values: 1x7 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="1", set="current", size="3"}', values: 1x11 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="1", set="current", size="3"}', values: 1x11 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="c", cell="0", set="current", size="3"}', values: 1x20}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="c", cell="1", set="current", size="3"}', values: 1x20}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="0", set="next", size="3"}', values: _x8 1 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="1", set="next", size="3"}', values: _x12 1 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="0", set="current", size="3"}', values: _x9 1x12}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="1", set="current", size="3"}', values: _x13 1x12}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: VoleaseCellWithoutMajority}
+      - {eval_time: 4m, alertname: VoleaseCellWithoutMajority}
+
+  - name: all members of a joint cell's next set stop after 5 minutes
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="3"}', values: 1x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="3"}', values: 1x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="next", size="3"}', values: 0x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="c", cell="0", set="next", size="3"}', values: 1x19 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="0", set="next", size="3"}', values: 1x19 stale}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: VoleaseCellWithoutMajority}
+      - eval_time: 7m
+        alertname: VoleaseCellWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Cells without a voting majority: 1"}
+
+  - name: member "b" answers one prober on UDP for 5 minutes, and then none
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="3"}', values: 1x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="3"}', values: 1x40}
+      - {series: 'volease_acceptor_info{job="volease", instance="b", member="b"}', values: 1x40}
+      - {series: 'volease_acceptor_peer_udp_reachable{job="volease", instance="a", member="b"}', values: 1x19 0x20}
+      - {series: 'volease_acceptor_peer_udp_reachable{job="volease", instance="c", member="b"}', values: 0x40}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: VoleaseCellWithoutMajority}
+      - eval_time: 7m
+        alertname: VoleaseCellWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Cells without a voting majority: 1"}
+
+  - name: new volumes wait briefly for their primaries, and after 5 minutes two stay without one
+    interval: 15s
+    input_series:
+      - {series: 'volease_inventory_volumes{job="volease", instance="a", state="without_primary"}', values: 3x40}
+      - {series: 'volease_inventory_frozen_volumes{job="volease", instance="a"}', values: 0x19 2x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: VoleaseVolumesWithoutPrimary}
+      - eval_time: 5m
+        alertname: VoleaseVolumesWithoutPrimary
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Volumes of the inventory without a primary: 2"}
+
+  - name: two holders fail without a controller, and only the first one's leases are taken over
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="a", cell="0", size="3"}', values: 0x7 5x31 9x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="renewed"}', values: 20x7 15 20x30 16x20}
+      - {series: 'volease_inventory_checked{job="volease", instance="a"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: VoleaseLeasesNotTakenOver}
+      - eval_time: 12m
+        alertname: VoleaseLeasesNotTakenOver
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Leases that failed and have no new holder: 4"}

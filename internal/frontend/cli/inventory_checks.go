@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,9 +25,10 @@ const (
 // runInventoryChecks publishes checks of the inventory until the context of command ends. It logs each new failure.
 func runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
 	var lastFailure string
+	var history inventory.FindingHistory
 	for ctx := command.Context(); ctx.Err() == nil; {
 		startedAt := time.Now()
-		if err := publishInventoryCheck(command); err == nil || errors.Is(err, context.Canceled) {
+		if err := publishInventoryCheck(command, &history); err == nil || errors.Is(err, context.Canceled) {
 			lastFailure = ""
 		} else if err.Error() != lastFailure {
 			lastFailure = err.Error()
@@ -45,7 +48,7 @@ func selectCheckLogLevel(err error) slog.Level {
 	return slog.LevelWarn
 }
 
-func publishInventoryCheck(command *cobra.Command) error {
+func publishInventoryCheck(command *cobra.Command, history *inventory.FindingHistory) error {
 	view, err := openClusterView(command)
 	if err != nil {
 		return err
@@ -55,9 +58,17 @@ func publishInventoryCheck(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	host, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	if report.Path, err = filepath.Abs(report.Path); err != nil {
+		return err
+	}
+	frozenCount := history.CountFrozen(startedAt, report.Findings)
 	// An acceptor that misses the result reports none once its previous one is too old.
 	control.CallEach(view.m.Acceptors, func(member placement.Acceptor) (struct{}, error) {
-		check := control.InventoryCheck{InventorySummary: report.InventorySummary, Age: time.Since(startedAt)}
+		check := control.InventoryCheck{InventorySummary: report.InventorySummary, Host: host, FrozenCount: &frozenCount, Age: time.Since(startedAt)}
 		return struct{}{}, view.client.PublishInventoryCheck(command.Context(), member, check)
 	})
 	return nil

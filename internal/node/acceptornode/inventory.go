@@ -1,29 +1,45 @@
 package acceptornode
 
 import (
+	"sync"
+
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-// receivedCheck is the inventory check that a controller has last published.
-type receivedCheck struct {
-	check      control.InventoryCheck
-	receivedAt clock.Instant
+// maxInventoryCount limits the inventories whose checks an acceptor keeps. It drops the best results.
+const maxInventoryCount = 16
+
+// inventoryChecks has the latest check that controllers have published for each inventory.
+type inventoryChecks struct {
+	mutex sync.Mutex
+	// ranked is a result of control.RankInventoryChecks, with the ages at updatedAt.
+	ranked    []control.InventoryCheck
+	updatedAt clock.Instant
+}
+
+// updateChecks adds published, drops the checks that have reached control.MaxInventoryCheckAge, and returns the worst one or nil.
+func (c *inventoryChecks) updateChecks(readClock func() clock.Instant, published ...control.InventoryCheck) *control.InventoryCheck {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := readClock()
+	for _, check := range c.ranked {
+		if check.Age += now.Sub(c.updatedAt); check.Age < control.MaxInventoryCheckAge {
+			published = append(published, check)
+		}
+	}
+	ranked := control.RankInventoryChecks(published)
+	c.ranked, c.updatedAt = ranked[:min(len(ranked), maxInventoryCount)], now
+	if len(ranked) == 0 {
+		return nil
+	}
+	return new(ranked[0])
 }
 
 func (b backend) SetInventoryCheck(check control.InventoryCheck) {
-	b.node.inventoryCheck.Store(&receivedCheck{check, b.node.config.Platform.Clock.Now()})
+	b.node.inventoryChecks.updateChecks(b.node.config.Platform.Clock.Now, check)
 }
 
-// getInventoryCheck returns nil unless the last check is younger than control.MaxInventoryCheckAge.
 func (n *Node) getInventoryCheck() *control.InventoryCheck {
-	received := n.inventoryCheck.Load()
-	if received == nil {
-		return nil
-	}
-	check := received.check
-	if check.Age += n.config.Platform.Clock.Now().Sub(received.receivedAt); check.Age >= control.MaxInventoryCheckAge {
-		return nil
-	}
-	return &check
+	return n.inventoryChecks.updateChecks(n.config.Platform.Clock.Now)
 }

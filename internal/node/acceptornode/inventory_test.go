@@ -21,3 +21,22 @@ func TestInventoryCheckIsReportedUntilItsMaximumAge(t *testing.T) {
 		t.Errorf("InventoryCheck = %+v at its maximum age, expected nil", check)
 	}
 }
+
+func TestCheckOfOldInventoryHidesNoFrozenVolume(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	publishCheck := func(path string, volumeCount, withoutPrimaryCount, expectedCount int) {
+		t.Helper()
+		summary := control.InventorySummary{Path: path, VolumeCount: volumeCount, WithoutPrimaryCount: withoutPrimaryCount}
+		backend{c.nodes[0]}.SetInventoryCheck(control.InventoryCheck{InventorySummary: summary})
+		if check := getStatus(t, c.nodes[0]).InventoryCheck; check.WithoutPrimaryCount != expectedCount {
+			t.Errorf("InventoryCheck = %+v after %+v, expected %d volumes without a primary", check, summary, expectedCount)
+		}
+	}
+	publishCheck("current.csv", 150, 50, 50)
+	publishCheck("copy.csv", 100, 0, 50)
+	publishCheck("current.csv", 150, 0, 0)
+	publishCheck("copy.csv", 100, 7, 7)
+	c.clock.advance(control.MaxInventoryCheckAge)
+	publishCheck("current.csv", 150, 0, 0)
+}

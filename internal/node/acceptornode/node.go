@@ -54,8 +54,8 @@ type Node struct {
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
-	forkedPeers    sync.Map
-	inventoryCheck atomic.Pointer[receivedCheck]
+	forkedPeers     sync.Map
+	inventoryChecks inventoryChecks
 	// censusSlot is full during GetCensus and scanVolumes.
 	censusSlot chan struct{}
 

@@ -96,26 +96,26 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	return errors.New(status.Describe())
 }
 
-// CountUDPUnreachablePeers probes two acceptors, and returns how many answer on TCP but not on UDP. They are at
+// ProbePeers probes two acceptors, and reports by the name of each that answers on TCP whether it does on UDP. They are at
 // fixed offsets in the map, so that every acceptor is probed by a near and a distant one.
-func (n *Node) CountUDPUnreachablePeers(ctx context.Context) int {
+func (n *Node) ProbePeers(ctx context.Context) map[string]bool {
 	m := n.GetMap()
 	if m == nil {
-		return 0
+		return nil
 	}
 	index := slices.IndexFunc(m.Acceptors, func(member placement.Acceptor) bool { return member.ID == n.id })
 	if index < 0 {
-		return 0
+		return nil
 	}
 	acceptorCount := len(m.Acceptors)
 	results := control.CallEach([]int{1, acceptorCount/2 + 1}, func(offset int) (control.Status, error) {
 		return n.newClient().ProbeStatus(ctx, m.Acceptors[(index+offset)%acceptorCount])
 	})
-	unreachableCount := 0
+	isReachable := map[string]bool{}
 	for _, result := range results {
-		if result.Value.State == control.StateUDPUnreachable {
-			unreachableCount++
+		if result.Err == nil && result.Value.State != control.StateNoMap {
+			isReachable[result.Value.Name] = result.Value.State != control.StateUDPUnreachable
 		}
 	}
-	return unreachableCount
+	return isReachable
 }

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -17,6 +19,9 @@ const (
 
 // MaxInventoryCheckAge is the Age at which an acceptor stops reporting an InventoryCheck.
 const MaxInventoryCheckAge = 90 * time.Second
+
+// MinFrozenDuration is the time without a holder after which a volume counts as frozen. It allows for the start of a new volume.
+const MinFrozenDuration = 45 * time.Second
 
 // InventorySummary counts the volumes of an inventory by the result of a check.
 type InventorySummary struct {
@@ -42,8 +47,28 @@ func (s InventorySummary) Describe() string {
 // InventoryCheck is a controller's result, which acceptors show on their status pages and in their metrics.
 type InventoryCheck struct {
 	InventorySummary
+	// Host is the host name of the controller. With Path, it identifies the inventory.
+	Host string `json:"host,omitempty"`
+	// FrozenCount counts the volumes for which every check has found no holder for MinFrozenDuration. Older controllers omit it.
+	FrozenCount *int `json:"frozen_count,omitempty"`
 	// Age is the time since the check began.
 	Age time.Duration `json:"age_ns"`
+}
+
+// RankInventoryChecks returns the latest of checks for each inventory, worst first. Each controller reads its own file, and one
+// that lacks a volume is no evidence about it. It overwrites checks. Of two with equal Age, the first is the later.
+func RankInventoryChecks(checks []InventoryCheck) []InventoryCheck {
+	slices.SortStableFunc(checks, func(a, b InventoryCheck) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Age, b.Age))
+	})
+	checks = slices.CompactFunc(checks, func(a, b InventoryCheck) bool { return a.Host == b.Host && a.Path == b.Path })
+	slices.SortStableFunc(checks, func(a, b InventoryCheck) int { return slices.Compare(b.listCounts(), a.listCounts()) })
+	return checks
+}
+
+// listCounts returns the counts in the order of their severity. Without FrozenCount, any volume without a primary may be frozen.
+func (c InventoryCheck) listCounts() []int {
+	return []int{*cmp.Or(c.FrozenCount, &c.WithoutPrimaryCount), c.WithoutPrimaryCount, c.UncheckedCount, c.VolumeCount}
 }
 
 // PublishInventoryCheck sets the Status.InventoryCheck of member.
@@ -62,19 +87,23 @@ func (h *Handler) serveInventoryCheck(body []byte) error {
 	if err := json.Unmarshal(body, &check); err != nil {
 		return fmt.Errorf("decode the inventory check: %w", err)
 	}
-	if len(check.Path) > maxInventoryPathLength || check.Age < 0 {
-		return fmt.Errorf("the inventory check has a path of %d bytes and the age %v, expected at most %d and at least 0", len(check.Path), check.Age, maxInventoryPathLength)
+	if length := len(check.Host) + len(check.Path); length > maxInventoryPathLength || check.Age < 0 {
+		return fmt.Errorf("the inventory check has a host and a path of %d bytes and the age %v, expected at most %d and at least 0", length, check.Age, maxInventoryPathLength)
 	}
 	h.backend.SetInventoryCheck(check)
 	return nil
 }
 
-// FindInventoryCheck returns the latest check that an acceptor reports, or nil.
-func (s Survey) FindInventoryCheck() (latest *InventoryCheck) {
+// FindInventoryCheck returns the worst of the acceptors' latest checks, or nil.
+func (s Survey) FindInventoryCheck() *InventoryCheck {
+	var checks []InventoryCheck
 	for _, status := range s.Statuses {
-		if check := status.Value.InventoryCheck; check != nil && (latest == nil || check.Age < latest.Age) {
-			latest = check
+		if check := status.Value.InventoryCheck; check != nil {
+			checks = append(checks, *check)
 		}
 	}
-	return latest
+	if len(checks) == 0 {
+		return nil
+	}
+	return &RankInventoryChecks(checks)[0]
 }

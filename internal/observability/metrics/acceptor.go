@@ -37,8 +37,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		w.writeAcceptorCounters(status)
 		w.writeAcceptorFailover(status.Engine)
 		w.writeInventoryCheck(status.InventoryCheck)
-		w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.",
-			float64(node.CountUDPUnreachablePeers(ctx)))
+		w.writePeerProbes(node.ProbePeers(ctx))
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
@@ -52,7 +51,17 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 	})
 }
 
+func (w sampleWriter) writePeerProbes(isReachable map[string]bool) {
+	unreachableCount := 0.0
+	for name, hasAnswered := range isReachable {
+		w.writeGauge("acceptor_peer_udp_reachable", "1 if a probed acceptor that answers on TCP also does on UDP.", encodeBool(hasAnswered), "member", name)
+		unreachableCount += encodeBool(!hasAnswered)
+	}
+	w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.", unreachableCount)
+}
+
 func (w sampleWriter) writeAcceptorState(status control.Status) {
+	w.writeGauge("acceptor_info", "Always 1, with the acceptor's name.", 1, "member", status.Name)
 	for _, state := range acceptorStates {
 		w.writeGauge("acceptor_state", "1 for the acceptor's current state.", encodeBool(state == status.State), "state", string(state))
 	}
@@ -87,17 +96,18 @@ func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 	w.writeCounter("acceptor_unauthenticated_control_requests_total", "HTTP requests that failed authentication.", status.RejectedRequestCount)
 }
 
-// writeCells writes one sample per member set that includes the acceptor. Their sum over all
-// acceptors shows whether that set has a voting majority.
+// writeCells writes one sample per member set that includes the acceptor. Their sum over all acceptors shows whether
+// that set has a voting majority. A leaving member also writes a 0 for the next set, all of whose members may be down.
 func (w sampleWriter) writeCells(m *placement.Map, status acceptornode.Status) {
+	w.writeGauge("acceptor_map_cells", "Cells in the map.", float64(len(m.Cells)))
 	for index, cell := range m.Cells {
 		if slices.Contains(cell.Members, status.ID) {
 			w.writeCounter("acceptor_cell_failed_leases_total", "Leases that ended without a deliberate release.",
 				status.Engine.FailureCounts[placement.CellID(index)], "cell", strconv.Itoa(index), "size", strconv.Itoa(len(cell.Members)))
 		}
 		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
-			if slices.Contains(members, status.ID) {
-				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.IsVoting()),
+			if isMember := slices.Contains(members, status.ID); isMember || set == "next" && cell.IsJoint() && cell.HasMember(status.ID) {
+				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes in a member set of one of its cells.", encodeBool(isMember && status.IsVoting()),
 					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
 			}
 		}

@@ -8,6 +8,9 @@ func (w sampleWriter) writeInventoryCheck(check *control.InventoryCheck) {
 	if check == nil {
 		return
 	}
+	if check.FrozenCount != nil {
+		w.writeGauge("inventory_frozen_volumes", "Volumes of the inventory for which every check of the last 45 s has found no holder.", float64(*check.FrozenCount))
+	}
 	for state, count := range map[string]int{
 		"held":            check.VolumeCount - check.WithoutPrimaryCount - check.UncheckedCount,
 		"without_primary": check.WithoutPrimaryCount,
