@@ -73,7 +73,7 @@ func (d *stateDirectory) loadState(verifier control.Client, logger *slog.Logger)
 	path := d.getPath(StateFileName)
 	file, payload, origin, err := statefile.Open(path)
 	if err != nil {
-		return state, err
+		return state, fmt.Errorf("open the state file (repair the disk, or empty the state directory and let a controller enrol it): %w", err)
 	}
 	switch d.file = file; origin {
 	case statefile.Original:

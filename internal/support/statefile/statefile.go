@@ -97,9 +97,16 @@ func (f *File) finishInterruptedWrite() error {
 	previousPath := f.path + previousSuffix
 	current, currentErr := os.Stat(f.path)
 	previous, previousErr := os.Stat(previousPath)
-	_, origin, err := Read(previousPath)
-	if err := errors.Join(err, ignoreMissing(currentErr), ignoreMissing(previousErr)); err != nil || origin == Missing {
+	if err := errors.Join(ignoreMissing(currentErr), ignoreMissing(previousErr)); err != nil || previousErr != nil {
 		return err
+	}
+	// Without a further link, no backup shares the inode, so it need not be readable.
+	origin := Damaged
+	if previous.Sys().(*syscall.Stat_t).Nlink > 1 {
+		var err error
+		if _, origin, err = Read(previousPath); err != nil {
+			return err
+		}
 	}
 	if origin != Original || os.SameFile(current, previous) {
 		return os.Remove(previousPath)
