@@ -12,7 +12,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
+      # The kubelet creates a hostPath directory for root, so the process is root without capabilities.
+      securityContext: {runAsUser: 0, runAsGroup: 0, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: controller
           image: volease
@@ -36,11 +37,11 @@ spec:
       volumes:
         - name: configuration
           projected:
-            defaultMode: 0440
+            defaultMode: 0400
             sources:
               - configMap: {name: controller}
               - secret: {name: keyring}
               - secret: {name: signing-key}
-        # The acceptors keep the map.
+        # After the loss of the acceptors' disks, this may be the only copy of the newest map, so it must outlast the pod.
         - name: cache
-          emptyDir: {}
+          hostPath: {path: /var/lib/volease-controller, type: DirectoryOrCreate}
