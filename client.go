@@ -76,6 +76,7 @@ func Open(config Config) (*Client, error) {
 	c.goroutines.Go(func() { c.maps.storeMaps(ctx) })
 	c.goroutines.Go(func() { c.reportPaths(ctx) })
 	go c.maps.followFiles(ctx)
+	go c.maps.resolveForks(ctx)
 	c.goroutines.Go(func() {
 		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {
 			c.config.Logger.Warn("keyring file is unusable; keeping the current keys", "error", err)
@@ -149,6 +150,7 @@ func (c *Client) buildEngineConfig() clientengine.Config {
 		ReadsMapFormat4:   true,
 		StartCall:         c.startCall,
 		OnNewerMap:        c.maps.followAnnouncement,
+		OnForkedMap:       c.maps.observeFork,
 		OnSilentCell:      c.maps.suggestRefresh,
 		OnSizeLimit: func(peer netip.AddrPort) {
 			c.config.Logger.Warn("the path drops full-size datagrams, so smaller ones are used; raise its MTU to 1280 or allow IP fragments",

@@ -27,6 +27,8 @@ type mapSource struct {
 	searches   notifier
 	announcers chan netip.AddrPort
 	downloads  control.DownloadQueue
+	// forks carries an acceptor that may have a map of another chain to resolveForks.
+	forks chan placement.Acceptor
 	// seeds is Config.Acceptors, with those of a changed Config.File.
 	seeds               atomic.Pointer[[]string]
 	mapFile, configFile polledFile
@@ -53,7 +55,7 @@ func newMapSource(client *Client) (*mapSource, error) {
 	}
 	s := &mapSource{
 		client: client, publicKey: publicKey, searches: make(notifier, 1), nextSearchDone: make(chan struct{}),
-		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount), stores: make(notifier, 1),
+		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount), stores: make(notifier, 1), forks: make(chan placement.Acceptor, 1),
 		mapFile: polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File},
 	}
 	s.versionContext, s.endVersion = context.WithCancel(context.Background())
@@ -195,7 +197,10 @@ func (s *mapSource) update(ctx context.Context, addresses []string) error {
 	clusterMap, err := s.fetch(fetchContext, addresses)
 	switch {
 	case err == nil:
-		return s.adoptMap(ctx, clusterMap)
+		if err = s.adoptMap(ctx, clusterMap); err != nil {
+			s.observeFork(clusterMap.Acceptors[rand.N(len(clusterMap.Acceptors))]) //nolint:gosec // It only spreads load.
+		}
+		return err
 	case versionContext.Err() != nil:
 		return errFetchSuperseded
 	case ctx.Err() == nil && !errors.Is(err, control.ErrNoNewerMap):

@@ -70,6 +70,8 @@ type Engine struct {
 	staleCandidates staleCandidateTable
 	deletions       []deletionBatch
 	mapVersion      uint64
+	chain           placement.Chain
+	unknownMaps     unknownMapTable
 	leaseDuration   time.Duration
 
 	// The datagram in progress.
@@ -116,7 +118,7 @@ func New(config Config, now clock.Instant) *Engine {
 // Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
 // for which canVote returns true during this call (M2). Records survive a change of map (C2).
 func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
-	e.mapVersion = clusterMap.Version
+	e.mapVersion, e.chain = clusterMap.Version, placement.NewChain(clusterMap)
 	e.leaseDuration = clusterMap.Timing.LeaseDuration
 	e.sessions.heartbeatTimeout = clusterMap.Timing.RenewInterval + timing.MaxRoundTrip
 	e.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
@@ -162,6 +164,10 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if request.MapVersion > e.mapVersion && !e.endpoint.IsFromReader(&request.Header) && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(request.MapVersion)
 	}
+	isForked := e.chain.Contradicts(request.MapVersion, request.MapHash)
+	if (isForked || request.MapVersion > e.mapVersion) && !request.FromAcceptor && !e.endpoint.IsFromReader(&request.Header) {
+		e.unknownMaps.observeRequest(now, &request.Header, e.sessions.heartbeatTimeout)
+	}
 	switch {
 	case request.Layer == wire.LayerLookup:
 		e.lookups.Receive(now, datagram, request)
@@ -172,14 +178,14 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	case isExitReport(request):
 		e.receiveExitReport(now, datagram)
 	default:
-		e.receiveRequests(now, datagram)
+		e.receiveRequests(now, datagram, isForked)
 	}
 	if request.IsMalformed() {
 		e.endpoint.Counters.DroppedMalformed++
 	}
 }
 
-func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram) {
+func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram, isForked bool) {
 	request := &e.request
 	e.sender = e.sessions.observeRequest(now, datagram.From, &request.Header)
 	if e.sender == nil {
@@ -195,7 +201,11 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	e.prefetchWaiters(e.store.table.prefetch(e.requestKeys))
 	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
 	e.completeHeader(now, e.sender, &e.reply.Header)
-	for request.Next() {
+	// C1: the side with the later version compares the chains.
+	if isForked || request.MapVersion > e.mapVersion {
+		e.reply.Header.MapHash = e.chain.GetHeadHash()
+	}
+	for !isForked && request.Next() {
 		if (isInSession || request.Entry.Kind == wire.KindRelease) && !e.handleRequest(now, &request.Entry) {
 			e.endpoint.Counters.DroppedForbidden++
 			break

@@ -46,6 +46,8 @@ type Status struct {
 	UnrecoveredCells []placement.CellID
 	// UnreadPeers has the members that the latest pass of some cell has yet to read.
 	UnreadPeers []placement.MemberID
+	// UnknownMaps is in ascending order of servers.
+	UnknownMaps []UnknownMap
 	Monitor     monitor.Status
 	Counters    Counters
 	OldKeyUse   wire.OldKeyUse
@@ -64,6 +66,7 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 		HighestCounter:   e.store.highestCounter,
 		MinRenewalMargin: e.margin.getMinimum(now),
 		Monitor:          e.monitor.GetStatus(now),
+		UnknownMaps:      e.listUnknownMaps(now),
 		Counters:         counters,
 		OldKeyUse:        e.endpoint.OldKeyUse,
 	}

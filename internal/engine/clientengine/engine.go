@@ -48,6 +48,8 @@ type Config struct {
 	OnLivenessChanged func()
 	// OnNewerMap, if set, is called for each datagram from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
+	// OnForkedMap, if set, is called for each datagram from an acceptor whose map is of another chain, or may be.
+	OnForkedMap func(acceptor placement.Acceptor)
 	// OnSilentCell, if set, is called while no member of a cell in use answers. They may all have been
 	// replaced in a newer map. isInformed tells that other acceptors answer.
 	OnSilentCell func(isInformed bool)
@@ -71,6 +73,7 @@ type Engine struct {
 	endpoint   *wire.Endpoint
 	mapVersion uint64
 	message    wire.Message
+	chain      chainChecker
 	// answeredRequestAt is the latest send time that an acceptor has echoed.
 	answeredRequestAt clock.Instant
 	// paths has the members that the client used at the last ProbePaths.
@@ -83,6 +86,8 @@ func New(config Config, now clock.Instant) *Engine {
 	identity := wire.Identity{Sender: config.Incarnation, Name: config.Name, AdvertisedAddress: config.AdvertisedAddress, ServiceAddress: config.ServiceAddress}
 	identity.ReadsMapFormat4 = config.ReadsMapFormat4
 	e := &Engine{endpoint: wire.NewEndpoint(identity, config.Keyring, config.Sender), mapVersion: config.Map.Version}
+	e.chain.onForkedMap = config.OnForkedMap
+	e.chain.setMap(now, config.Map)
 	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
 	e.endpoint.OnSizeLimit = config.OnSizeLimit
 	e.Owner = config.Incarnation
@@ -139,6 +144,7 @@ func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys)
 func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	if clusterMap.Version > e.mapVersion {
 		e.mapVersion = clusterMap.Version
+		e.chain.setMap(now, clusterMap)
 		e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 		e.Proposer.SetMap(now, clusterMap)
 		e.Client.SetMap(now, clusterMap)
@@ -153,6 +159,10 @@ func (e *Engine) GetAnsweredRequestTime() clock.Instant { return e.answeredReque
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message
 	if !e.endpoint.Open(datagram, message) {
+		return
+	}
+	if message.FromAcceptor && !e.chain.checkHeader(now, &message.Header) {
+		e.endpoint.Counters.DroppedForbidden++
 		return
 	}
 	if message.FromAcceptor && message.IsReply && message.SentAt <= now {

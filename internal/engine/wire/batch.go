@@ -13,6 +13,7 @@ const (
 	// maxHeaderSize is the encoded size of a header whose every field is at its limit, apart from the name,
 	// the acknowledgement, the two addresses and the server ID. The flags of N8 add one byte to a request.
 	// A server's MapHash and its further flags use the bytes of HighestCounter, which only an acceptor sets.
+	// An acceptor's MapHash uses those of ReaderID, which is 0 in LayerLease.
 	maxHeaderSize  = 1 + 2 + 5 + 10 + 16 + 8 + 1 + 9 + 10 + 10 + 10 + 10 + 9 + 9 + 1
 	maxAckSize     = 10 + 10 + 9
 	maxAddressSize = 1 + 16 + 2

@@ -142,7 +142,8 @@ type Header struct {
 	Packet     uint64
 	Ack        Ack
 	MapVersion uint64
-	// MapHash identifies the sending server's map, because a restored store can reuse MapVersion (C2).
+	// MapHash identifies the sender's map, because a recovery can reuse MapVersion (C1). An acceptor sets it only in a
+	// reply to a server whose map it does not find in its own chain.
 	MapHash placement.ShortHash
 	// Session is the acceptor's ID for its session with the server, or 0.
 	Session uint64

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 func newClusterStartCommand() *cobra.Command {
@@ -46,14 +47,16 @@ gives each cell that has lost its majority to spare acceptors. The exit code is 
 without a majority. Then reinstall the lost acceptors, or replace them with "map apply".
 
 If no majority of all enrolled state directories is left, every acceptor that --lost omits must answer.
-You then also state that all controllers are stopped, and that none has a newer map than map_file.`,
+You then also state that all controllers are stopped, and that none has a newer map than map_file.
+The command refuses if a running server has a newer one. If --lost names every acceptor, those of
+topology_file replace them.`,
 		Example: "  volease cluster recover --lost eu1/p2",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runClusterRecover(command, selectors) },
 	}
 	command.Flags().StringSliceVar(&selectors, "lost", nil, "`acceptors` (names, addresses, hosts or locations) whose state directories will never run again")
 	markFlagExplicit(command, "lost")
-	addNodeFlags(command, "keyring-file")
+	addNodeFlags(command, "topology-file", "keyring-file")
 	addOperatorFlags(command, defaultApplyTimeout)
 	return command
 }
@@ -67,7 +70,9 @@ func runClusterRecover(command *cobra.Command, selectors []string) error {
 	if len(unmatched) > 0 {
 		return newUsageError("--lost: map version %d has no acceptor with the name, address, host or location %q", newest.Map.Version, unmatched[0])
 	}
-	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) { return o.Recover(ctx, lost) })
+	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+		return o.RecoverFromBackup(ctx, lost, func() (placement.Topology, error) { return loadTopology(command, nil) })
+	})
 	if err != nil {
 		return err
 	}

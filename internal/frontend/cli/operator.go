@@ -102,6 +102,8 @@ func explainMapError(err error) error {
 		return fmt.Errorf("%w; use that key, or replace it with \"volease signing-key use\"", err)
 	case errors.Is(err, consensus.ErrNoQuorum):
 		return fmt.Errorf("%w; if those state directories are lost for good, see \"volease cluster recover --help\"", err)
+	case errors.Is(err, operator.ErrOutdatedMap):
+		return fmt.Errorf("%w; copy the map_file of that server over this host's, and repeat the command. If it has none, stop that server first", err)
 	case errors.Is(err, controller.ErrNotLost):
 		return newUsageError("--lost: %w", err)
 	case errors.Is(err, operator.ErrOutdatedTopology):

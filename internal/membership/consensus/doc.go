@@ -1,5 +1,5 @@
 // Package consensus chooses each version of the cluster map by single-decree Paxos among the acceptors, and decides
-// which versions are safe. The rules M1 to M9 are in docs/design/membership.md.
+// which versions are safe. The rules M1 to M10 are in docs/design/membership.md.
 //
 // Guarantees:
 //   - At most one map of each version is signed (M3).

@@ -135,7 +135,7 @@ func (p *Proposer) runBallot(ownBody []byte, replacesSigner bool, quorums ...Quo
 // proposal with the highest ballot among their replies, if any.
 func (p *Proposer) collectVotes(request Request, quorums ...Quorum) (*Request, error) {
 	votes := tally{proposer: p, request: p.signRequest(request), quorums: quorums, voteCounts: make([]int, len(quorums)), replies: map[placement.MemberID]Reply{}}
-	if err := p.Environment.Send(p.Current.Map.Acceptors, votes.request, votes.addReply); err != nil {
+	if err := p.Environment.Send(votes.listAcceptors(), votes.request, votes.addReply); err != nil {
 		return nil, err
 	}
 	if votes.later.Map != nil {

@@ -34,6 +34,8 @@ type Directories map[placement.MemberID]placement.DirectoryID
 type Quorum struct {
 	Voters Directories
 	Size   int
+	// Unlisted has the Voters that only the proposed map lists (M7).
+	Unlisted []placement.Acceptor
 }
 
 // GetMajorityQuorum returns the quorum that chooses the successor of m: a majority of its enrolled directories (M3).
@@ -44,7 +46,7 @@ func GetMajorityQuorum(m *placement.Map) Quorum {
 			voters[member] = state.DirectoryID
 		}
 	}
-	return Quorum{voters, len(voters)/2 + 1}
+	return Quorum{Voters: voters, Size: len(voters)/2 + 1}
 }
 
 // countVote returns 1 if member votes with directory, and otherwise 0.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -19,6 +20,11 @@ type tally struct {
 	// later is a descendant of the request's base that an acceptor has returned.
 	later       placement.SignedMap
 	isPreempted bool
+}
+
+// listAcceptors returns the receivers of the request.
+func (t *tally) listAcceptors() []placement.Acceptor {
+	return slices.Concat(t.proposer.Current.Map.Acceptors, t.quorums[0].Unlisted)
 }
 
 // addReply counts reply, and reports whether the outcome is known.
@@ -74,7 +80,7 @@ func (t *tally) checkQuorums() error {
 func (t *tally) describeMissingVotes(quorum Quorum) string {
 	const maxListedCount = 8
 	var causes []string
-	for _, acceptor := range t.proposer.Current.Map.Acceptors {
+	for _, acceptor := range t.listAcceptors() {
 		directory, isVoter := quorum.Voters[acceptor.ID]
 		switch reply, hasReplied := t.replies[acceptor.ID]; {
 		case !isVoter:

@@ -2,7 +2,7 @@
 // ones, and moves the cells towards the declared topology. docs/design/membership.md describes the policy.
 //
 // Safety rests on package consensus alone, apart from the statements that [Controller.Start],
-// [Controller.DeclareLost] and [Config.RecoversMajority] document. Any number of controllers may run, pause, and start from a map of any age.
+// [Controller.Recover] and [Config.RecoversMajority] document. Any number of controllers may run, pause, and start from a map of any age.
 //
 // The package has no sockets, goroutines, clock reads or global randomness.
 package controller

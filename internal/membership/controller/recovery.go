@@ -3,14 +3,19 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-// ErrNotLost means that a directory that was named as lost is running.
-var ErrNotLost = errors.New("an acceptor that is named as lost is running")
+var (
+	// ErrNotLost means that a directory that was named as lost is running.
+	ErrNotLost = errors.New("an acceptor that is named as lost is running")
+	// ErrNoReplacement means that a recovery has no acceptor to enrol.
+	ErrNoReplacement = errors.New("every acceptor of the map is lost, so the recovery needs a topology with their replacements")
+)
 
 // Start enrols the first directories of a new cluster (M9), or migrates a legacy map, and does nothing if either has been done.
 // recordFirst durably stores its argument unless it has ever stored one, and returns what is stored.
@@ -53,11 +58,26 @@ func (c *Controller) migrateLegacyMap(v *view) error {
 	return c.commitUnanimously(v, nil)
 }
 
-// DeclareLost records that the enrolled directories of members will never run again (M7). Step then replaces
+// Recovery is an operator's statement, with what it needs if the enrolled directories are no majority.
+type Recovery struct {
+	Lost []placement.MemberID
+	// CheckServers, if set, returns an error if a server has a later version than m, which the acceptors of m have just received.
+	CheckServers func(m *placement.Map) error
+	// LoadTopology, if set, gives the acceptors that replace the listed ones if all of those are lost.
+	LoadTopology func() (placement.Topology, error)
+}
+
+// DeclareLost is Recover for a caller whose map is the newest.
+func (c *Controller) DeclareLost(members []placement.MemberID) error {
+	return c.Recover(Recovery{Lost: members})
+}
+
+// Recover records that the enrolled directories of recovery.Lost will never run again (M7). Step then replaces
 // them. If the remaining enrolled directories are no majority, all other acceptors must answer, and the caller also states that
 // every other controller is stopped and that none has a newer map. An acceptor that answers with a new directory is enrolled.
-func (c *Controller) DeclareLost(members []placement.MemberID) error {
+func (c *Controller) Recover(recovery Recovery) error {
 	var stated *placement.Map
+	members := recovery.Lost
 	return c.retryPreempted(func() error {
 		v, err := c.observe()
 		if err != nil {
@@ -76,6 +96,14 @@ func (c *Controller) DeclareLost(members []placement.MemberID) error {
 			})
 			if err := v.requireDirectories("the recovery needs every acceptor that is not named as lost", others); err != nil {
 				return err
+			}
+			if len(others) == 0 {
+				return c.replaceAllAcceptors(v, lost, recovery.LoadTopology)
+			}
+			if recovery.CheckServers != nil {
+				if err := recovery.CheckServers(v.m); err != nil {
+					return err
+				}
 			}
 			return c.commitUnanimously(v, lost)
 		}
@@ -101,15 +129,20 @@ func (v *view) selectLost(members []placement.MemberID, stated *placement.Map) (
 			return nil, fmt.Errorf("%w: %s answers at %v", ErrNotLost, acceptor.Name, acceptor.Address)
 		}
 	}
+	return lost, v.requireStopped(lost)
+}
+
+// requireStopped returns ErrNotLost if this host or a responsive acceptor reaches one of lost.
+func (v *view) requireStopped(lost []placement.Acceptor) error {
 	if len(lost) == 0 {
-		return nil, nil
+		return nil
 	}
 	running, err := v.ListRunning(lost)
 	if len(running) > 0 {
 		acceptor, _ := v.m.FindAcceptor(running[0])
-		return nil, fmt.Errorf("%w: %s answers another acceptor, or refuses the key of this host", ErrNotLost, acceptor.Name)
+		return fmt.Errorf("%w: %s answers another acceptor, or refuses the key of this host", ErrNotLost, acceptor.Name)
 	}
-	return lost, err
+	return err
 }
 
 // requireDirectories returns consensus.ErrNoQuorum with requirement unless listDirectories has all of acceptors.
@@ -136,6 +169,61 @@ func (c *Controller) commitUnanimously(v *view, lost []placement.Acceptor) error
 		return err
 	}
 	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}, ReplacesSigner: true})
+}
+
+// replaceAllAcceptors is commitUnanimously for a map without a surviving acceptor. Its version also declares the topology,
+// because only a listed acceptor can be enrolled, and the acceptors that it adds are the voters.
+func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, loadTopology func() (placement.Topology, error)) error {
+	if loadTopology == nil {
+		return fmt.Errorf("%w: %w", consensus.ErrNoQuorum, ErrNoReplacement)
+	}
+	topology, err := loadTopology()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoReplacement, err)
+	}
+	signer := placement.DeriveSigner(c.config.SigningKey)
+	stated, err := v.deriveEnrolled(signer, nil, lost)
+	if err != nil {
+		return err
+	}
+	declared, err := stated.DeriveDeclared(topology)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoReplacement, err)
+	}
+	added := v.m.ListAbsentAcceptors(declared.Acceptors)
+	if len(added) == 0 {
+		return ErrNoReplacement
+	}
+	replaced := &view{m: declared}
+	if replaced.refusals, err = c.proposer.Publish(added, len(added)); err != nil {
+		return err
+	}
+	if c.GetMap().Map != v.m {
+		return consensus.ErrPreempted
+	}
+	if replaced.Observation, err = c.config.Environment.Observe(declared); err != nil {
+		return err
+	}
+	if err := replaced.requireDirectories("the recovery needs every new acceptor of the topology", added); err != nil {
+		return err
+	}
+	if err := replaced.requireStopped(lost); err != nil {
+		return err
+	}
+	directories := replaced.listDirectories()
+	maps.DeleteFunc(directories, func(member placement.MemberID, _ placement.DirectoryID) bool { return replaced.isLost(member) })
+	next, err := v.m.DeriveNext(func(next *placement.Map) {
+		next.Timing, next.Acceptors, next.Cells, next.Membership = declared.Timing, declared.Acceptors, stated.Cells, declared.Membership
+		next.Membership.States = maps.Clone(declared.Membership.States)
+		for member, directory := range directories {
+			enrolDirectory(next, member, directory)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	c.responsiveCount = len(added)
+	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories), Unlisted: added}, ReplacesSigner: true})
 }
 
 // deriveEnrolled also makes each cell joint whose majority is lost, so that its drain begins with the statement.

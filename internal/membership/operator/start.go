@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -125,26 +124,4 @@ func (s *session) checkLegacyServers() error {
 		return fmt.Errorf("%w; upgrade or stop %s first", ErrLegacyServers, control.JoinLimited(names))
 	}
 	return nil
-}
-
-// Recover makes the statements of controller.Controller.DeclareLost (M7). It returns once each cell has a majority,
-// or no change can give it one.
-func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Result, error) {
-	return o.runCommand(ctx, func(s *session) error {
-		err := s.retry(func() error {
-			if err := s.checkLegacyServers(); err != nil {
-				return err
-			}
-			_ = os.Truncate(o.MarkerFile, 0) // This may be the first start. Most hosts have no marker.
-			return s.controller.DeclareLost(lost)
-		})
-		if err != nil {
-			return err
-		}
-		err = s.stepUntil(func(status controller.Status) bool {
-			return status.LostCellCount == 0 || status.Action == "" && status.JointCellCount == 0
-		})
-		s.result.LostCellCount = s.status.LostCellCount
-		return err
-	})
 }

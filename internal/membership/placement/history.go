@@ -79,6 +79,35 @@ func truncateHash(version uint64, hash [sha256.Size]byte) ShortHash {
 // ComputeShortHash returns the ShortHash of m.
 func (m *Map) ComputeShortHash() ShortHash { return truncateHash(m.Version, m.ComputeHash()) }
 
+// Chain compares the map that a datagram names with one map and its ancestors (C1). The zero value contradicts nothing.
+type Chain struct {
+	head     *Map
+	headHash ShortHash
+}
+
+// NewChain returns the chain that ends with head.
+func NewChain(head *Map) Chain { return Chain{head, head.ComputeShortHash()} }
+
+// GetHeadHash returns the ShortHash of the chain's last map.
+func (c Chain) GetHeadHash() ShortHash { return c.headHash }
+
+// Contradicts is Map.Contradicts for a ShortHash. It is false for the hash 0, which a datagram without a hash has.
+func (c Chain) Contradicts(version uint64, hash ShortHash) bool {
+	m := c.head
+	if hash == 0 || m == nil || version > m.Version {
+		return false
+	}
+	switch distance := m.Version - version; {
+	case distance == 0:
+		return hash != c.headHash
+	case distance == 1:
+		return hash != truncateHash(version, m.PreviousHash)
+	case distance-2 < uint64(len(m.History.EarlierHashes)):
+		return hash != truncateHash(version, m.History.EarlierHashes[distance-2])
+	}
+	return false
+}
+
 // CheckSameChain returns ErrForkedChain if the newer of a and b does not descend from the other (C1).
 func CheckSameChain(a, b *Map) error {
 	if a.Version > b.Version {

@@ -1,7 +1,7 @@
 package acceptornode
 
 import (
-	"encoding/hex"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -25,6 +26,7 @@ const (
 // runAnnouncements compares versions with the peers in turn, and with the retired acceptors. That reaches an acceptor
 // whose map lists no running member: one that was off during a change, restored from a backup, or excluded behind a partition.
 func (n *Node) runAnnouncements() {
+	n.compareAfterStart()
 	for round := rand.N(placement.MaxAcceptorCount); n.sleep(announceInterval/2 + rand.N(announceInterval)); round++ {
 		n.retryFailedWrite()
 		m := n.GetMap()
@@ -39,10 +41,25 @@ func (n *Node) runAnnouncements() {
 		if retired := n.listAssignedRetired(m); len(retired) > 0 {
 			targets = append(targets, retired[round%len(retired)])
 		}
-		control.CallEach(targets, func(target placement.Acceptor) (struct{}, error) {
-			n.compareVersions(target)
-			return struct{}{}, nil
-		})
+		control.CallEach(targets, n.compareVersions)
+	}
+}
+
+// compareAfterStart compares versions with all peers and a sample of the other acceptors at once, so that their
+// answers arrive within the restart wait (M10). A later map can name further peers.
+func (n *Node) compareAfterStart() {
+	for compared, m := (*placement.Map)(nil), n.GetMap(); m != compared && n.ctx.Err() == nil; compared, m = m, n.GetMap() {
+		isPeer, otherCount := n.findPeers(m), 0
+		var targets []placement.Acceptor
+		for _, index := range rand.Perm(len(m.Acceptors)) {
+			switch target := m.Acceptors[index]; {
+			case isPeer[target.ID]:
+				targets = append(targets, target)
+			case target.ID != n.id && otherCount < maxFetchAddresses:
+				targets, otherCount = append(targets, target), otherCount+1
+			}
+		}
+		control.CallEach(targets, n.compareVersions)
 	}
 }
 
@@ -50,10 +67,8 @@ func (n *Node) runAnnouncements() {
 // such a directory with the same map. None has after the migration, so a backup from before it stays without a vote.
 func (n *Node) confirmUpgradedDirectory() {
 	for view := n.maps.getView(); view.IsUnconfirmed; view = n.maps.getView() {
-		m, own := view.Current.Map, n.getVersions()
-		results := control.CallEach(m.Acceptors, func(peer placement.Acceptor) (control.Versions, error) {
-			return n.newClient().CompareVersions(n.ctx, peer, own)
-		})
+		m := view.Current.Map
+		results := control.CallEach(m.Acceptors, n.compareVersions)
 		confirming := slices.DeleteFunc(results, func(result control.Result[control.Versions]) bool { return result.Value.StoredVersion != m.Version })
 		if len(confirming) > len(m.Acceptors)/2 && n.updateState(n.ctx, confirmState) == nil || !n.sleep(confirmationRetryInterval) {
 			return
@@ -91,15 +106,32 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 	return assigned
 }
 
-func (n *Node) compareVersions(peer placement.Acceptor) {
-	versions, err := n.newClient().CompareVersions(n.ctx, peer, n.getVersions())
+// compareVersions returns the versions of peer, and obtains its map if that is a later one of the acceptor's chain.
+func (n *Node) compareVersions(peer placement.Acceptor) (control.Versions, error) {
+	own := n.getVersions()
+	versions, err := n.newClient().CompareVersions(n.ctx, peer, own)
 	isForked := versions.IsForked || n.contradictsPeer(versions)
 	n.recordFork(peer, isForked)
-	if err != nil || isForked {
+	switch {
+	case errors.Is(err, control.ErrUnauthenticated):
+		n.fetchMapWithoutKey(peer, own)
+	case err != nil || isForked:
 		n.logger.Debug("versions not compared", "peer", peer.Name, "forked", isForked, "error", err)
-		return
+	case versions.MapVersion > own.MapVersion:
+		_ = n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.requireVersion(now, versions.MapVersion) }) // It fails only if the loop is full or closed.
+		n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
 	}
-	n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
+	return versions, err
+}
+
+// fetchMapWithoutKey adopts the later map of a peer that rejects the acceptor's key, which a rollback may have restored (M10).
+// Anybody can send a rejection, so only the map's signature counts.
+func (n *Node) fetchMapWithoutKey(peer placement.Acceptor, own control.Versions) {
+	m, err := n.newClient().GetMapWithoutKey(n.ctx, peer, own)
+	if err == nil {
+		err = n.adoptMap(m)
+	}
+	n.logger.Debug("a peer rejects the key", "peer", peer.Name, "fetch_error", err)
 }
 
 func (n *Node) getVersions() control.Versions {
@@ -114,8 +146,7 @@ func (n *Node) getVersions() control.Versions {
 // contradictsPeer reports whether the map of peer is known not to be in the chain of the acceptor's own (C1).
 func (n *Node) contradictsPeer(peer control.Versions) bool {
 	m := n.GetMap()
-	hash, err := hex.DecodeString(peer.MapHash)
-	return m != nil && err == nil && len(hash) == len(m.PreviousHash) && m.Contradicts(peer.MapVersion, [32]byte(hash))
+	return m != nil && control.ContradictsHash(m, peer.MapVersion, peer.MapHash)
 }
 
 // recordFork notes the outcome of the last comparison with peer.

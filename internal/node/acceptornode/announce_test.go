@@ -75,7 +75,7 @@ func TestForkedPeerIsReportedAndNotFollowed(t *testing.T) {
 	c.restartWithMap(4, fork)
 	for index, peer := range map[int]placement.Acceptor{0: c.first.Acceptors[4], 4: c.first.Acceptors[0]} {
 		testenv.WaitUntil(t, waitTimeout, "a comparison has shown the fork of "+peer.Name, func() bool {
-			c.nodes[index].compareVersions(peer)
+			_, _ = c.nodes[index].compareVersions(peer)
 			return slices.Contains(getStatus(t, c.nodes[index]).ForkedPeers, peer.Name)
 		})
 	}

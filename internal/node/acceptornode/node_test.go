@@ -234,7 +234,7 @@ func TestNodeWithoutMapOrSeedsFollowsAnnouncement(t *testing.T) {
 	c := startActiveCluster(t)
 	c.configs[0].Seeds, c.configs[0].StateDirectory = nil, t.TempDir()
 	node := c.restartNode(0)
-	c.nodes[1].compareVersions(c.first.Acceptors[0])
+	_, _ = c.nodes[1].compareVersions(c.first.Acceptors[0])
 	waitForState(t, node, control.StateNotEnrolled, startedVersion)
 }
 

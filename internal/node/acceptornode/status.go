@@ -32,12 +32,14 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	stored, view := n.maps.stored.Load(), n.maps.getView()
 	var engine acceptor.Status
 	var drained consensus.MapID
+	var chain control.ChainStatus
 	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
 		uptime, drained = now.Sub(n.voter.startedAt), n.maps.limitDrained(n.voter.drain.GetDrained(now))
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+			chain = n.voter.getChainStatus(engine)
 		}
 	})
 	if err != nil {
@@ -54,6 +56,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		LapseReportCount: engine.Monitor.Counters.Reports, EarlyExpiryCount: engine.Counters.EarlyExpiries, IsHoldingDownReports: engine.Monitor.IsHoldingDown,
 		PrimaryKeyID: keys.PrimaryID, OldKeyUse: engine.OldKeyUse, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
+	}
+	if status.ChainStatus = chain; chain.MissingVersion != 0 {
+		status.IsEnrolled, status.VotingCellCount = false, 0
 	}
 	status.InventoryCheck = n.getInventoryCheck()
 	for _, count := range engine.FailureCounts {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -25,11 +26,14 @@ type voter struct {
 	startedAt clock.Instant
 	engine    *acceptor.Engine
 	// keeper drives engine, and is created with it.
-	keeper *tokenfloor.Keeper
-	// votingCells is in ascending order.
-	votingCells []placement.CellID
-	refilledAt  clock.Instant
-	drain       consensus.Drain
+	keeper     *tokenfloor.Keeper
+	clusterMap *placement.Map
+	// enrolledCells has the cells in which M2 allows votes, and votingCells those of them in which M10 does. Both are in ascending order.
+	enrolledCells, votingCells []placement.CellID
+	// requiredVersion is the latest version that a peer has announced during the restart wait.
+	requiredVersion uint64
+	refilledAt      clock.Instant
+	drain           consensus.Drain
 }
 
 // Receive implements transport.Handler.
@@ -47,8 +51,8 @@ func (v *voter) Advance(now clock.Instant) clock.Instant {
 	return v.keeper.Advance(now)
 }
 
-// configure makes the engine enforce m and vote in votingCells.
-func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []placement.CellID) {
+// configure makes the engine enforce m and vote in enrolledCells.
+func (v *voter) configure(now clock.Instant, m *placement.Map, enrolledCells []placement.CellID) {
 	if v.engine == nil {
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
@@ -60,13 +64,49 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 			ReadWallClock: v.node.readWallClock, AskPeer: v.node.requestFloorReport,
 		})
 	}
+	v.clusterMap, v.enrolledCells = m, enrolledCells
+	v.updateVotingCells(now)
+	v.drain.ObserveMap(v.node.config.Platform.Clock.Now(), m) // M4: now can precede a vote under the previous map.
+}
+
+// requireVersion postpones the first vote until the acceptor has version, because its disk may have been rolled back (M10).
+// It does nothing after the restart wait, so it ends no lease.
+func (v *voter) requireVersion(now clock.Instant, version uint64) {
+	if v.engine != nil && version > max(v.requiredVersion, v.clusterMap.Version) && v.engine.GetStatus(now).RestartWaitLeft > 0 {
+		v.requiredVersion = version
+		v.updateVotingCells(now)
+	}
+}
+
+// getMissingVersion returns requiredVersion while the acceptor lacks it, and otherwise 0.
+func (v *voter) getMissingVersion() uint64 {
+	if v.requiredVersion > getVersion(v.clusterMap) {
+		return v.requiredVersion
+	}
+	return 0
+}
+
+// getChainStatus takes the engine's current status.
+func (v *voter) getChainStatus(engine acceptor.Status) control.ChainStatus {
+	status := control.ChainStatus{MissingVersion: v.getMissingVersion()}
+	for _, unknown := range engine.UnknownMaps {
+		unknown.Server = control.SanitizeName(unknown.Server)
+		status.UnknownMaps = append(status.UnknownMaps, control.UnknownMap(unknown))
+	}
+	return status
+}
+
+func (v *voter) updateVotingCells(now clock.Instant) {
+	m, votingCells := v.clusterMap, v.enrolledCells
+	if v.getMissingVersion() != 0 {
+		votingCells = nil
+	}
 	if slices.ContainsFunc(votingCells, func(cell placement.CellID) bool { return !v.isVotingCell(cell) }) {
 		refillTime := v.engine.GetStatus(now).RestartWaitLeft + m.Timing.RenewInterval + refillSlack
 		v.refilledAt = max(v.refilledAt, now.Add(refillTime))
 	}
 	v.votingCells = votingCells
 	v.keeper.Configure(now, m, votingCells)
-	v.drain.ObserveMap(v.node.config.Platform.Clock.Now(), m) // M4: now can precede a vote under the previous map.
 }
 
 func (v *voter) observeNewerMap(version uint64) {

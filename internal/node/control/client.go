@@ -156,6 +156,15 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	response, err := c.roundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return c.readResponse(response, signed, spec)
+}
+
+func (c Client) roundTrip(request *http.Request) (*http.Response, error) {
 	// A bare transport uses no proxy and follows no redirect.
 	transport := &http.Transport{
 		DialContext: c.dial, DisableKeepAlives: true, DisableCompression: true,
@@ -163,10 +172,9 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("call %s: %w", spec.address, err)
+		return nil, fmt.Errorf("call %s: %w", request.URL.Host, err)
 	}
-	defer response.Body.Close()
-	return c.readResponse(response, signed, spec)
+	return response, nil
 }
 
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {

@@ -6,6 +6,7 @@
 //   - Every request and every response is authenticated with a key of the cluster's
 //     keyring. A response is bound to the random nonce of its request, so it was produced
 //     after the request was sent. Authentication uses no clock. Traffic is not encrypted.
+//     Only GET keyless-map needs no key. It gives the signed map to an acceptor's IP address, for the hash of an ancestor (M10).
 //   - A server's or a reader's credential can fetch maps, read state and report its own failed paths, and nothing else.
 //     A denied server can only fetch maps and read the status.
 //   - A request to vote on a map also carries the operator's signature, so no other node can forge one (M3).

@@ -13,6 +13,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
+// ForkedMapSuffix ends the name of a map that ReplaceForkedMapFile has replaced.
+const ForkedMapSuffix = ".forked"
+
 // ErrNotMapFile means that StoreMapFile would replace something other than a map of the same cluster.
 var ErrNotMapFile = errors.New("exists and is not a map of this cluster")
 
@@ -62,6 +65,21 @@ func readDocument(path string) ([]byte, error) {
 // StoreMapFile durably writes signed to path, unless that has the same version or a descendant. Processes may share path.
 func (c Client) StoreMapFile(path string, signed SignedMap) error {
 	return atomicfile.WriteSharedIf(path, signed.Document, 0o644, func() (bool, error) { return c.isMapFileOutdated(path, signed) })
+}
+
+// ReplaceForkedMapFile is StoreMapFile, but also replaces a map of another chain, which it keeps at path plus ForkedMapSuffix.
+func (c Client) ReplaceForkedMapFile(path string, signed SignedMap) error {
+	return atomicfile.WriteSharedIf(path, signed.Document, 0o644, func() (bool, error) {
+		isOutdated, err := c.isMapFileOutdated(path, signed)
+		if !errors.Is(err, placement.ErrForkedChain) {
+			return isOutdated, err
+		}
+		document, err := readDocument(path)
+		if err != nil {
+			return false, err
+		}
+		return true, atomicfile.Write(path+ForkedMapSuffix, document, 0o644)
+	})
 }
 
 // isMapFileOutdated reports whether path is missing, a damaged map, or an earlier version than signed.

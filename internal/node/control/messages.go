@@ -60,6 +60,7 @@ type Status struct {
 	MapHash string `json:"map_hash,omitempty"`
 	// ForkedPeers are the acceptors whose map, in the last comparison, was from another chain (C1).
 	ForkedPeers []string `json:"forked_peers,omitempty"`
+	ChainStatus
 	// StoredVersion and StoredHash describe the map in its state directory. It is the enforced one or an ancestor.
 	StoredVersion uint64 `json:"stored_version"`
 	StoredHash    string `json:"stored_hash"`
@@ -113,7 +114,8 @@ type Status struct {
 
 // IsHealthy reports whether the acceptor is ready and has no failure that needs an operator.
 func (s Status) IsHealthy() bool {
-	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.UnreachableFor) == 0 && len(s.ForkedPeers) == 0
+	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.UnreachableFor) == 0 && len(s.ForkedPeers) == 0 &&
+		s.describeUnknownMaps() == ""
 }
 
 // Describe returns the state, what the acceptor is waiting for, StoreError, CutOffServers and ForkedPeers.
@@ -135,7 +137,7 @@ func (s Status) Describe() string {
 	if len(s.ForkedPeers) > 0 {
 		description += ", but its map is not from one chain with that of " + JoinLimited(s.ForkedPeers) + "; volumes can have two primaries"
 	}
-	return description
+	return description + s.describeUnknownMaps()
 }
 
 func (s Status) describeState() string {
@@ -146,6 +148,9 @@ func (s Status) describeState() string {
 	case StateNotMember:
 		return fmt.Sprintf("not-member: map version %d has no acceptor %q at %v", s.MapVersion, s.Name, s.Address)
 	case StateNotEnrolled:
+		if s.MissingVersion != 0 {
+			return fmt.Sprintf("not-enrolled: a peer has map version %d; if the fetch keeps failing, check cluster_public_key", s.MissingVersion)
+		}
 		return "not-enrolled: its state directory is new; waiting for a controller or for `volease cluster start`"
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))

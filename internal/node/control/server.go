@@ -87,6 +87,9 @@ func (h *Handler) GetRejectedCount() uint64 { return h.rejectedCount.Load() }
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()["Date"] = nil // net/http would fill it from the wall clock
+	if h.serveKeylessMap(writer, request) {
+		return
+	}
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {

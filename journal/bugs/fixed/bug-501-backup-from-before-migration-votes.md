@@ -5,3 +5,4 @@
 - **Cause:** An upgraded acceptor voted from `cluster.map`, which has no identity.
 - **Fix:** Such a directory first votes when a majority of all acceptors report the same map and no promise. A restore of that majority at once stays an assumption: it equals the upgrade from `27295ca`, byte for byte. Comparing the file's birth and modification times would catch some tools, but would also stop clusters whose directories were moved.
 - **Test:** `TestBackupsFromBeforeMigrationGrantNothing` in `test/runbooks`, and `TestBackupFromBeforeMigrationDoesNotVote` in `internal/node/acceptornode`.
+- **Still open:** the restore of an isolated majority, as [bug 821](../open/bug-821-isolated-rollback.md).

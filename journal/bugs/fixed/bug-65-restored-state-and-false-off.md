@@ -24,3 +24,5 @@ Acceptors that see a fork report it and keep voting. If they stopped, one stray 
 
 There is no map store, and a wiped or copied state directory gets a new ID that no old map lists (M1 to M3). Exact rollbacks and false statements in `cluster recover` remain documented assumptions.
 See [the decision](../../decisions/map-consensus.md), and `TestRestoredRetiredSetGrantsNothing` in `internal/membership/controller`.
+
+The cases that remain are open as [bug 821](../open/bug-821-isolated-rollback.md) and [bug 822](../open/bug-822-false-recovery-statement.md).

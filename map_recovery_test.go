@@ -1,0 +1,175 @@
+package volease_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+func (f *replacementFixture) getStateDirectory(acceptor placement.Acceptor) string {
+	return f.loadSettings(bootstrap.FormatAcceptorFile(acceptor.Name)).StateDirectory
+}
+
+// replaceStateDirectories restarts the first acceptors with empty state directories, and returns the previous ones' new paths.
+func (f *replacementFixture) replaceStateDirectories() (paths []string) {
+	f.stopOldAcceptors()
+	for _, acceptor := range f.files.Map.Acceptors {
+		paths = append(paths, f.getStateDirectory(acceptor)+".previous")
+		f.requireError("Rename", os.Rename(f.getStateDirectory(acceptor), paths[len(paths)-1]), nil)
+	}
+	f.oldNodes = f.startAcceptors(f.files.Map.Acceptors)
+	return paths
+}
+
+// startDialingAcceptors is startAcceptors with dial for their outgoing TCP connections.
+func (f *replacementFixture) startDialingAcceptors(acceptors []placement.Acceptor, dial control.DialFunc) {
+	for _, acceptor := range acceptors {
+		settings, err := acceptornode.LoadConfig(f.loadSettings(bootstrap.FormatAcceptorFile(acceptor.Name)))
+		f.requireError("LoadConfig", err, nil)
+		settings.Logger, settings.Platform.DialContext = slog.New(slog.DiscardHandler), dial
+		node, err := acceptornode.Start(settings)
+		f.requireError("Start", err, nil)
+		f.t.Cleanup(func() { f.requireError("Close", node.Close(), nil) })
+	}
+}
+
+// makePartitionedDial returns a function that connects only to reachable.
+func makePartitionedDial(reachable []placement.Acceptor) control.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !slices.ContainsFunc(reachable, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == address }) {
+			return nil, errors.New("the address is behind a partition")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
+// prepareNewTopology returns a topology with three further acceptors, and writes their configurations.
+func (f *replacementFixture) prepareNewTopology() placement.Topology {
+	topology := placement.Topology{Timing: f.files.Map.Timing}
+	for index := range 3 {
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
+			Name: fmt.Sprint("new-", index), Address: testenv.FindFreeAddress(f.t), Location: fmt.Sprint("a/p0/r", index),
+		})
+	}
+	_, err := bootstrap.AddAcceptorFiles(f.ctx, f.files.Directory, f.loadSettings(bootstrap.ServerFile).ClusterPublicKey, topology)
+	f.requireError("AddAcceptorFiles", err, nil)
+	return topology
+}
+
+func (f *replacementFixture) recoverWithoutSurvivor(topology placement.Topology) (operator.Result, error) {
+	var lost []placement.MemberID
+	for _, acceptor := range f.files.Map.Acceptors {
+		lost = append(lost, acceptor.ID)
+	}
+	return f.files.Operator.RecoverFromBackup(f.ctx, lost, func() (placement.Topology, error) { return topology, nil })
+}
+
+// Bug 702.
+func TestRecoveryRefusesMapThatIsOlderThanServers(t *testing.T) {
+	f := newReplacementFixture(t)
+	backup := f.copyMapFile()
+	newest := f.denyServer("other")
+	serverMapFile := f.copyMapFile()
+	server := f.openServer("s1", func(settings *volease.Config) { settings.MapFile = serverMapFile })
+	lease := f.acquire(server)
+	f.stopOldAcceptors()
+	f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
+	f.replaceStateDirectories()
+	f.requireEnd(lease, volease.ErrExpired)
+	waitForGrant := f.startAcquire(f.ctx, server)
+
+	_, err := f.files.Operator.RecoverFromBackup(f.ctx, nil, nil)
+	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
+	if expected := fmt.Sprint("s1 has version ", newest.Version); !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %q, expected %q in it", err, expected)
+	}
+	document, err := os.ReadFile(serverMapFile)
+	f.requireError("WriteFile", errors.Join(err, os.WriteFile(f.files.Operator.MapFile, document, 0o600)), nil)
+	_, err = f.files.Operator.RecoverFromBackup(f.ctx, nil, nil)
+	f.requireError("RecoverFromBackup", err, nil)
+	_, err = waitForGrant()
+	f.requireError("Acquire", err, nil)
+}
+
+// Bug 750.
+func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
+	f := newReplacementFixture(t)
+	topology := f.prepareNewTopology()
+	f.startDialingAcceptors(topology.Acceptors, nil)
+	f.files.Operator.DialContext = makePartitionedDial(topology.Acceptors)
+	_, err := f.recoverWithoutSurvivor(topology)
+	f.requireError("the recovery while the new acceptors reach the old ones", err, controller.ErrNotLost)
+
+	f.stopOldAcceptors()
+	_, err = f.recoverWithoutSurvivor(f.files.Map.GetTopology())
+	f.requireError("the recovery with the previous topology", err, controller.ErrNoReplacement)
+	result, err := f.recoverWithoutSurvivor(topology)
+	if err != nil || result.LostCellCount > 0 {
+		t.Fatalf("the recovery has left %d cells without a majority, with the error %v", result.LostCellCount, err)
+	}
+	result, err = f.files.Operator.Apply(f.ctx, topology)
+	if err != nil || len(result.Map.Acceptors) != len(topology.Acceptors) {
+		t.Fatalf("Apply returned %+v and the error %v, expected only the new acceptors", result, err)
+	}
+	f.acquire(f.openServer("s1", func(settings *volease.Config) { settings.MapFile = f.copyMapFile() }))
+}
+
+// checkSingleHolder returns an error if both servers get the volume. The first has the map at staleMapFile, and reaches only the first acceptors.
+func (f *replacementFixture) checkSingleHolder(staleMapFile string) error {
+	current := f.acquire(f.openServer("current", func(settings *volease.Config) { settings.MapFile = f.copyMapFile() }))
+	stale := f.openServer("stale", func(settings *volease.Config) {
+		settings.MapFile, settings.Harness = staleMapFile, &volease.Harness{}
+		settings.Harness.DialContext = makePartitionedDial(f.files.Map.Acceptors)
+	})
+	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
+	defer cancel()
+	if _, err := stale.Acquire(ctx, f.id); err == nil && current.IsValid() {
+		return errors.New("the volume has two holders")
+	}
+	return nil
+}
+
+// A directory that is renamed away and back is as exact a rollback as a block snapshot.
+func TestIsolatedRolledBackAcceptorsGrantNothing(t *testing.T) {
+	f := newReplacementFixture(t)
+	staleMapFile := f.copyMapFile()
+	previousPaths := f.replaceStateDirectories()
+	f.requireError("Activate", f.files.Activate(f.ctx), nil)
+	f.replaceAcceptors()
+	f.stopOldAcceptors()
+	for index, acceptor := range f.files.Map.Acceptors {
+		path := filepath.Clean(f.getStateDirectory(acceptor))
+		f.requireError("Rename", errors.Join(os.RemoveAll(path), os.Rename(previousPaths[index], path)), nil)
+	}
+	f.startDialingAcceptors(f.files.Map.Acceptors, makePartitionedDial(f.files.Map.Acceptors))
+	testenv.ExpectFailure(t, 821, f.checkSingleHolder(staleMapFile))
+}
+
+func TestRecoveryOfPartitionedAcceptorsGivesNoSecondHolder(t *testing.T) {
+	f := newReplacementFixture(t)
+	staleMapFile := f.copyMapFile()
+	f.stopOldAcceptors()
+	f.startDialingAcceptors(f.files.Map.Acceptors, makePartitionedDial(f.files.Map.Acceptors))
+	topology := f.prepareNewTopology()
+	f.files.Operator.DialContext = makePartitionedDial(topology.Acceptors)
+	f.startDialingAcceptors(topology.Acceptors, f.files.Operator.DialContext)
+	_, err := f.recoverWithoutSurvivor(topology)
+	f.requireError("RecoverFromBackup", err, nil)
+	testenv.ExpectFailure(t, 822, f.checkSingleHolder(staleMapFile))
+}
