@@ -23,6 +23,7 @@
 
 - The side with the later version compares the chains. If that side runs `d0ca6e42`, only the epoch and the members are compared, as before.
   The same holds for two maps that are over 1,025 versions apart.
-- The recovery hears only servers that hold or wait for a lease at a listed acceptor. The others end up on the abandoned chain, and need the restart.
+- The recovery hears only servers that hold or wait for a lease at a listed acceptor of this release.
+  The others end up on the abandoned chain, and need the restart.
 - A lookup client notices a fork only while its version differs from the acceptors'. Its answers stay correct, because holders confirm them.
 - Acceptors of the abandoned chain that still run are [bug 822](../open/bug-822-false-recovery-statement.md).
