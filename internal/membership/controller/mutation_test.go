@@ -43,7 +43,7 @@ func TestRemovingAnyRuleOfChainOrConfigurationFailsATest(t *testing.T) {
 		makeMutant("C2 refusal of a superseded configuration", "../engine/acceptor/voter", "epoch < state.epoch", "false", "TestRemainingMembersRefuse", "superseded configuration"),
 		makeMutant("C2 new members are ready", "controller/wave", `findUnusable(member) != ""`, "false", "TestMistypedAddresses", "expected 3"),
 		makeMutant("C2 joining members vote before the finish", "controller/wave", "s.requireAll(joining, findUnready) && ", "", "TestChangeWaitsForJoiningMember", "restart wait"),
-		makeMutant("C2 servers follow the map", "controller/wave", "s.HoldersFollowMap(id)", "true", "TestChangeWaitsForStandbyThat", "expected 1"),
+		makeMutant("C2 servers follow the map", "controller/paths", "s.HoldersFollowMap(id)", "true", "TestChangeWaitsForStandbyThat", "expected 1"),
 		makeMutant("C2 standbys count", "../node/control/confirmed_versions", "if process.IsWaiting", "if false", "TestChangeIsAbortedIfPathIsBlockedForStandby", "aborted change"),
 		makeMutant("C2 servers report their new members", "../engine/session/target", "return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0",
 			"TestChangeIsAbortedIfPathIsBlockedForStandby", "aborted change"),

@@ -20,6 +20,8 @@ type HolderPaths struct {
 	LacksNewMajority map[uint64]bool
 	// ReportedFailures has, by process ID, the acceptors in the path report of a server or a lookup client.
 	ReportedFailures map[uint64][]placement.MemberID
+	// ConfirmedVersions has, for each cell with a holder or a standby, the lowest map version among those.
+	ConfirmedVersions map[placement.CellID]uint64
 }
 
 // needsOldMembers reports whether process reaches a majority of the old members of cell, but none of the new ones.
@@ -85,6 +87,18 @@ func (s *step) isLosingHolder(id placement.CellID) bool {
 		return consensus.HasMajority(cell.Members, func(member placement.MemberID) bool { return findReason(member) == "" }) &&
 			!s.requireMajority(cell.NextMembers, findReason)
 	})
+}
+
+// isPinned reports whether the holders and standbys of the joint cell id have its configuration, but one of them cannot get later
+// maps, as after a change of the signing key. An abort would then end its leases.
+func (s *step) isPinned(id placement.CellID) bool {
+	return s.GetHolderPaths().ConfirmedVersions[id] >= s.m.Cells[id].Epoch && !s.requireFollowers(id)
+}
+
+// requireFollowers is HoldersFollowMap, and records a blocker.
+func (s *step) requireFollowers(id placement.CellID) bool {
+	followsMap := func(placement.MemberID) bool { return s.HoldersFollowMap(id) }
+	return s.requireAll(s.m.Cells[id].Members[:1], makeCheck("has a holder or a standby that does not fetch new maps", followsMap))
 }
 
 // requireStayingMajority reports whether the members that stay in cell id are a majority of members, for each holder and each

@@ -57,7 +57,7 @@ func (s *step) endJointCells() (*change, error) {
 			aborted[id] = placement.Cell{Members: cell.Members}
 		case s.requireDrain(cell, drained, age < min(drainMarginWaitCount*restartWait, timeout)) && (s.isCellLost(cell) || s.requireNewMembers(id)):
 			finished[id] = placement.Cell{Members: cell.NextMembers}
-		case s.isCellLost(cell):
+		case s.isCellLost(cell) || s.isPinned(id):
 		case age >= timeout:
 			aborted[id] = placement.Cell{Members: cell.Members}
 			fallthrough
@@ -78,7 +78,7 @@ func (s *step) isChangeObsolete(id placement.CellID) bool {
 		return !consensus.HasMajority(cell.NextMembers, s.isEligible)
 	}
 	joining := placement.SubtractMembers(cell.NextMembers, cell.Members)
-	if consensus.CountMembers(joining, s.isEligible) < len(joining) {
+	if consensus.CountMembers(joining, s.isEligible) < len(joining) && !s.isPinned(id) {
 		return true
 	}
 	return s.isLosingHolder(id) || s.isBlockingProcess(id)
@@ -135,13 +135,19 @@ func (s *step) beginWave() (*change, error) {
 	})
 	joint := map[placement.CellID]placement.Cell{}
 	var repairPlan *placement.Map
+	hasTimedOut := map[placement.MemberID]bool{}
+	for delayed := range s.retryTimes {
+		hasTimedOut[delayed.member] = true
+	}
+	isUsable := func(member placement.MemberID) bool { return s.canVote(member) && !hasTimedOut[member] }
 	for id := range placement.CellID(len(s.m.Cells)) {
 		cell, target := &s.m.Cells[id], s.plan.Cells[id].Members
-		// A repair does not wait until a planned replacement that is unresponsive too has been excluded.
-		if slices.ContainsFunc(cell.Members, s.isExcluded) && !slices.ContainsFunc(placement.SubtractMembers(target, cell.Members), s.isResponsive) {
+		// A repair does not wait for a planned replacement that cannot join.
+		if slices.ContainsFunc(cell.Members, s.isExcluded) && !slices.ContainsFunc(placement.SubtractMembers(target, cell.Members), isUsable) {
 			if repairPlan == nil {
 				var err error
-				if repairPlan, err = s.planWithout(s.selectAcceptors(s.isUnresponsive)); err != nil {
+				unusable := s.selectAcceptors(func(member placement.MemberID) bool { return !isUsable(member) })
+				if repairPlan, err = s.planWithout(unusable); err != nil {
 					return nil, err
 				}
 			}
@@ -215,9 +221,7 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 
 // requireOldMembers reports whether cell id can get a new epoch without losing a lease.
 func (s *step) requireOldMembers(id placement.CellID) bool {
-	members := s.m.Cells[id].Members
-	return s.requireMajority(members, s.makeReadinessCheck(id)) &&
-		s.requireAll(members[:1], makeCheck("has a holder or a standby that does not fetch new maps", func(placement.MemberID) bool { return s.HoldersFollowMap(id) }))
+	return s.requireMajority(s.m.Cells[id].Members, s.makeReadinessCheck(id)) && s.requireFollowers(id)
 }
 
 // rankLeavingMember is lowest for the members that should leave first.

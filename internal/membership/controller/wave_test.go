@@ -159,3 +159,51 @@ func TestMoveNeedsOnlyMajorityOfItsOwnCells(t *testing.T) {
 		})
 	}
 }
+
+// The holder cannot verify any map after the joint one, as if it did not trust a new signing key.
+func TestCellStaysJointForHolderThatCannotGetLaterMap(t *testing.T) {
+	for _, target := range []string{"ABCDF", "ABCDE"} {
+		c := newCluster(t, 0, makeCell("ABCDE"))
+		c.checksServers = true
+		holder := c.startHolder()
+		change := c.startChange("ABCDF")
+		c.waitUntilJoint()
+		c.world.RunFor(5 * time.Second)
+		change.kill()
+		holder.isMapFrozen = true
+		c.runToSuccess(denyServer("other"))
+		change = c.startChange(target)
+		c.world.RunFor(changeTimeout)
+		holder.requireUninterrupted()
+		requireSubstring(t, change.status.String(), "does not fetch new maps")
+		holder.isMapFrozen = false
+		requireNoError(t, change.waitForExit())
+		c.requireMembers(target)
+		holder.requireUninterrupted()
+	}
+}
+
+func TestRepairSkipsUnusableSpare(t *testing.T) {
+	t.Parallel()
+	for name, disableSpare := range map[string]func(c *cluster, holder *server, spare *simAcceptor){
+		"refuses the signing key": func(_ *cluster, _ *server, spare *simAcceptor) { spare.trustedKeys = bothKeys[1:] },
+		"unreachable for the holder": func(c *cluster, holder *server, spare *simAcceptor) {
+			c.injectPathFault(blockRequests, holder, spare.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for spareIndex := range 3 { // One of them is the planned replacement.
+				c := newCluster(t, 0, makeCell("ABCDEFGH"))
+				c.checksServers = true
+				holder, members := c.startHolder(), c.getHead().Cells[0].Members
+				disableSpare(c, holder, c.findAcceptor(placement.SubtractMembers(listMembers("ABCDEFGH"), members)[spareIndex]))
+				c.findAcceptor(members[0]).node.Stop()
+				p := c.startProcess(runController)
+				if c.world.RunFor(changeTimeout); c.getHead().Cells[0].HasMember(members[0]) {
+					t.Fatalf("the failed member is still in the cell: %v", p.status)
+				}
+				holder.requireUninterrupted()
+			}
+		})
+	}
+}

@@ -134,7 +134,8 @@ func (o *observation) lacksKeyInUse(status control.Status) bool {
 func (o *observation) fetchHolders() holderState {
 	survey := control.Survey{Map: o.m, Statuses: slices.Clone(o.statuses)}
 	censuses := o.session.client.SurveyHolders(o.session.ctx, &survey)
-	return holderState{survey.ComputeHealth(), control.ComputeConfirmedVersions(o.m, censuses), survey.ComputeHolderPaths(censuses)}
+	paths := survey.ComputeHolderPaths(censuses)
+	return holderState{survey.ComputeHealth(), paths.ConfirmedVersions, paths}
 }
 
 // holdersFollowMap reports whether each holder and standby of cell has fetched a map since the change began. It need not be the
@@ -145,11 +146,11 @@ func (o *observation) holdersFollowMap(cell placement.CellID) bool {
 	return o.getHolders().versions.HasConfirmed(cell, max(s.changeVersion, o.m.Cells[cell].Epoch))
 }
 
-// hasOutdatedHolder reports whether a holder or a standby lacks the current configuration of a cell that is not joint.
+// hasOutdatedHolder reports whether a holder or a standby lacks the current configuration of a cell.
 func (o *observation) hasOutdatedHolder() bool {
 	versions := o.getHolders().versions
 	for id, cell := range o.m.Cells {
-		if !cell.IsJoint() && !versions.HasConfirmed(placement.CellID(id), cell.Epoch) {
+		if !versions.HasConfirmed(placement.CellID(id), cell.Epoch) {
 			return true
 		}
 	}
