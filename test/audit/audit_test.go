@@ -152,9 +152,6 @@ func recordRun(t *testing.T, directory string, w workload) {
 		c.killProcess(n, n.agent)
 	}
 	c.hostDelays = <-delays
-	for _, write := range c.SlowWrites {
-		t.Logf("%7.3f s: a synced write took %s", (write.Start - c.Start).Seconds(), write.End-write.Start)
-	}
 	for _, stall := range c.Stalls {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}

@@ -176,9 +176,7 @@ func (c *cluster) changeMap() {
 		c.startAcceptor(n)
 	}
 	resume := c.pauseNode(c.pickNodes(c.servers, 1)[0])
-	stopWatching := c.watchDisk()
 	c.runAdminCommand("map", "apply", c.getPath("topology.yaml"))
-	stopWatching()
 	for _, n := range shuffled[:2] {
 		c.killProcess(n, n.process)
 	}

@@ -42,8 +42,6 @@ type manifest struct {
 	MajorityKilledAt instant
 	Faults           []fault
 	hostDelays
-	// SlowWrites holds the synced writes during a change of the map that took more than maxPromptDelay.
-	SlowWrites []interval
 	// LossPeriods holds the intervals in which lossRule was in effect.
 	LossPeriods []interval
 	// MajorityPause is a pause of most acceptors that plain leases survive, or empty.

@@ -5,13 +5,11 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -89,26 +87,6 @@ func measureDelaysOfCPU(ctx context.Context, cpu int) (delays hostDelays) {
 	return delays
 }
 
-// watchDisk records the slow writes to the acceptors' file system, until stop is called. An acceptor syncs a
-// map before it enforces it, so a cell has no majority in either configuration while its members' writes end one by one.
-func (c *cluster) watchDisk() (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	file, err := os.Create(c.getPath("disk-probe"))
-	exitOnError(err)
-	var probe sync.WaitGroup
-	probe.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			start := readClock()
-			_, err := file.WriteString("\n")
-			if exitOnError(errors.Join(err, file.Sync())); readClock()-start > maxPromptDelay {
-				c.SlowWrites = append(c.SlowWrites, interval{start, readClock()})
-			}
-		}
-		exitOnError(file.Close())
-	})
-	return func() { cancel(); probe.Wait() }
-}
-
 // readRunQueueDelay returns the total time for which the thread of a schedstat file was runnable but did not run.
 func readRunQueueDelay(statistics *os.File) (delay time.Duration, isKnown bool) {
 	var content [64]byte
@@ -118,9 +96,6 @@ func readRunQueueDelay(statistics *os.File) (delay time.Duration, isKnown bool) 
 	return delay, err == nil && timesliceCount > 0
 }
 
-// votingChecks need a cell's votes in time. A slow write counts as a stall only for them, because it delays nothing else (P8).
-var votingChecks = []string{"P4 grant", "P5 release", "transfer target", "standby answer", "rank order"}
-
 // judgeWithStallLimits judges the run without its stalls. Only for a check that then fails, and within
 // maxStalledPercent and maxExemptPercent, it returns the result with stalls, whose note counts what they excused.
 // Run queue waits count as stalls only if the others leave a violation.
@@ -129,11 +104,7 @@ func (h *history) judgeWithStallLimits() []*result {
 	withoutStalls.Stalls = nil
 	results := withoutStalls.judge()
 	for index, strict := range results {
-		stalls := h.Stalls
-		if slices.Contains(votingChecks, strict.name) {
-			stalls = slices.Concat(stalls, h.SlowWrites)
-		}
-		for _, excuses := range [][]interval{stalls, slices.Concat(stalls, h.RunQueueWaits)} {
+		for _, excuses := range [][]interval{h.Stalls, slices.Concat(h.Stalls, h.RunQueueWaits)} {
 			if len(results[index].violations) > 0 {
 				results[index] = cmp.Or(h.judgeAgain(strict, excuses), results[index])
 			}
@@ -218,16 +189,6 @@ func TestStallExcusesAreLimitedAndCounted(t *testing.T) {
 		r := results[slices.IndexFunc(results, func(r *result) bool { return r.name == "standby answer" })]
 		if (len(r.violations) == 0) != testCase.isExcused || strings.Contains(r.note, "stalls excused 2 violations") != testCase.isExcused {
 			t.Errorf("%s: %d violations with note %q, expected isExcused = %t", name, len(r.violations), r.note, testCase.isExcused)
-		}
-	}
-}
-
-func TestSlowWriteExcusesOnlyLateVotes(t *testing.T) {
-	s := newSample()
-	s.second[1].End, s.observer[1].End, s.SlowWrites = 3100*ms, 5600*ms, []interval{{2900 * ms, 3200 * ms}}
-	for _, r := range s.buildHistory().judgeWithStallLimits() {
-		if expected, isJudged := map[string]int{"P5 release": 0, "lookup timeout": 1}[r.name]; isJudged && len(r.violations) != expected {
-			t.Errorf("%s: %d violations, expected %d", r.name, len(r.violations), expected)
 		}
 	}
 }
