@@ -113,7 +113,7 @@ func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDo
 		status := survey.Statuses[index]
 		hasAnswered[acceptor.ID] = status.Err == nil
 		isCutOff := r.IsForced && !r.CoversAcceptor(acceptor.Name)
-		if (errors.Is(status.Err, control.ErrUnauthenticated) && !isCutOff) || status.Err == nil && !isDone(status.Value) {
+		if (errors.Is(status.Err, control.ErrKeyRejected) && !isCutOff) || status.Err == nil && !isDone(status.Value) {
 			pendingNames = append(pendingNames, acceptor.Name)
 		}
 	}

@@ -29,15 +29,17 @@ type Status struct {
 // GetStatus reads the status on the event loop, so its success also shows that the loop runs.
 func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
-	view := n.maps.getView()
+	stored, view := n.maps.stored.Load(), n.maps.getView()
 	var engine acceptor.Status
 	var drained consensus.MapID
+	var chain control.ChainStatus
 	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
-		uptime, drained = now.Sub(n.voter.startedAt), n.voter.drain.GetDrained(now)
+		uptime, drained = now.Sub(n.voter.startedAt), n.maps.limitDrained(n.voter.drain.GetDrained(now))
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+			chain = n.voter.getChainStatus(engine)
 		}
 	})
 	if err != nil {
@@ -46,7 +48,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	keys, version := n.keyring.Load(), getVersion(view.Current.Map)
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
-		MapVersion: version, MapHash: view.mapHash, StoredVersion: version, StoredHash: view.mapHash, ForkedPeers: n.listForkedPeers(),
+		MapVersion: version, MapHash: view.mapHash, StoredVersion: stored.mapID.Version, StoredHash: stored.mapHash, ForkedPeers: n.listForkedPeers(),
 		DrainedVersion: drained.Version, DrainedHash: hex.EncodeToString(drained.Hash[:]),
 		DirectoryID: view.DirectoryID, IsEnrolled: view.IsEnrolled(n.id), CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
@@ -54,6 +56,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		LapseReportCount: engine.Monitor.Counters.Reports, EarlyExpiryCount: engine.Counters.EarlyExpiries, IsHoldingDownReports: engine.Monitor.IsHoldingDown,
 		PrimaryKeyID: keys.PrimaryID, OldKeyUse: engine.OldKeyUse, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
+	}
+	if status.ChainStatus = chain; chain.MissingVersion != 0 {
+		status.IsEnrolled, status.VotingCellCount = false, 0
 	}
 	status.InventoryCheck = n.getInventoryCheck()
 	for _, count := range engine.FailureCounts {
@@ -96,26 +101,26 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	return errors.New(status.Describe())
 }
 
-// CountUDPUnreachablePeers probes two acceptors, and returns how many answer on TCP but not on UDP. They are at
+// ProbePeers probes two acceptors, and reports by the name of each that answers on TCP whether it does on UDP. They are at
 // fixed offsets in the map, so that every acceptor is probed by a near and a distant one.
-func (n *Node) CountUDPUnreachablePeers(ctx context.Context) int {
+func (n *Node) ProbePeers(ctx context.Context) map[string]bool {
 	m := n.GetMap()
 	if m == nil {
-		return 0
+		return nil
 	}
 	index := slices.IndexFunc(m.Acceptors, func(member placement.Acceptor) bool { return member.ID == n.id })
 	if index < 0 {
-		return 0
+		return nil
 	}
 	acceptorCount := len(m.Acceptors)
 	results := control.CallEach([]int{1, acceptorCount/2 + 1}, func(offset int) (control.Status, error) {
 		return n.newClient().ProbeStatus(ctx, m.Acceptors[(index+offset)%acceptorCount])
 	})
-	unreachableCount := 0
+	isReachable := map[string]bool{}
 	for _, result := range results {
-		if result.Value.State == control.StateUDPUnreachable {
-			unreachableCount++
+		if result.Err == nil && result.Value.State != control.StateNoMap {
+			isReachable[result.Value.Name] = result.Value.State != control.StateUDPUnreachable
 		}
 	}
-	return unreachableCount
+	return isReachable
 }
