@@ -101,12 +101,12 @@ func (f *File) finishInterruptedWrite() error {
 		return err
 	}
 	// Without a further link, no backup shares the inode, so it need not be readable.
-	origin := Damaged
-	if previous.Sys().(*syscall.Stat_t).Nlink > 1 {
-		var err error
-		if _, origin, err = Read(previousPath); err != nil {
-			return err
-		}
+	if previous.Sys().(*syscall.Stat_t).Nlink == 1 {
+		return os.Remove(previousPath)
+	}
+	_, origin, err := Read(previousPath)
+	if err != nil || origin == Missing {
+		return err
 	}
 	if origin != Original || os.SameFile(current, previous) {
 		return os.Remove(previousPath)
