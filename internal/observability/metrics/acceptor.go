@@ -20,6 +20,9 @@ var acceptorStates = []control.State{
 // NewAcceptorCollector exports the state and the counters of node.
 func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 	return uncheckedCollector(func(ctx context.Context, w sampleWriter) error {
+		// An unanswered probe takes most of snapshotTimeout, so it cannot wait for the census.
+		peerProbes := make(chan map[string]bool, 1)
+		go func() { peerProbes <- node.ProbePeers(ctx) }()
 		status, err := node.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -37,7 +40,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		w.writeAcceptorCounters(status)
 		w.writeAcceptorFailover(status.Engine)
 		w.writeInventoryCheck(status.InventoryCheck)
-		w.writePeerProbes(node.ProbePeers(ctx))
+		w.writePeerProbes(<-peerProbes)
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
