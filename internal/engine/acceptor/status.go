@@ -87,6 +87,8 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
+	// IsUnrenewed is set until the holder's first renewal, which proves a grant.
+	IsUnrenewed bool
 	// HolderCoverage is that of the holder's latest request.
 	HolderCoverage wire.Coverage
 	// LapsedHolder names the last holder of a free record, if a report of its lapse has expired that (F5).
@@ -109,6 +111,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isAlive(now, holder)
+		view.IsUnrenewed = !record.slot.hasRenewal()
 		view.HolderCoverage = holder.coverage.kind
 	} else if e.store.hasExpiredEarly(&record) {
 		view.LapsedHolder = e.store.getSession(record.slot).name

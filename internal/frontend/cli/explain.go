@@ -56,7 +56,9 @@ func runExplain(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	survey, err := view.client.SurveyCluster(command.Context(), view.m)
+	survey, err := control.RepeatWhileMapIsAdopted(command.Context(), func() (control.Survey, error) {
+		return view.client.SurveyCluster(command.Context(), view.m)
+	})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
 			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
-			IsOverdue: view.IsOverdue, Generation: view.Generation.String(),
+			IsOverdue: view.IsOverdue, IsUnrenewed: view.IsUnrenewed, Generation: view.Generation.String(),
 			HolderFailover: control.ClassifyCoverage(view.HolderCoverage), LapsedHolder: view.LapsedHolder,
 		}
 		for _, stale := range view.StaleCandidates {

@@ -179,6 +179,8 @@ type Record struct {
 	TombstoneCount  int            `json:"tombstone_count"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
+	// IsUnrenewed is set until the first renewal by Holder, which proves that it has begun a term.
+	IsUnrenewed bool `json:"unrenewed,omitempty"`
 	// HolderFailover is the mode of Holder.
 	HolderFailover FailoverMode `json:"holder_failover,omitempty"`
 	// LapsedHolder names the last holder of a free record, if a report of its lapse has expired that (F5).

@@ -20,6 +20,7 @@ const (
 	NoMajority        = "no_majority"
 	HolderSilent      = "holder_silent"
 	HolderUnreachable = "holder_unreachable"
+	AwaitingCopy      = "awaiting_copy"
 	Contended         = "contended"
 	StaleCopy         = "stale_copy"
 	Free              = "free"
@@ -69,6 +70,21 @@ func CollectRecords(ctx context.Context, source RecordSource, survey control.Sur
 // FindRenewedRecord returns the record on which a majority of cell agrees and whose holder sends its heartbeats,
 // or the zero Record. Unlike a lookup, this is only a hint (R9).
 func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
+	if record := findMajorityRecord(cell, members); hasRenewal(members, record) {
+		return record
+	}
+	return control.Record{}
+}
+
+// hasRenewal reports whether any member has had a renewal of the term in record.
+func hasRenewal(members []Member, record control.Record) bool {
+	return slices.ContainsFunc(members, func(member Member) bool {
+		return member.Record.Holder == record.Holder && member.Record.Token == record.Token && !member.Record.IsUnrenewed
+	})
+}
+
+// findMajorityRecord is FindRenewedRecord without the need for a renewal.
+func findMajorityRecord(cell placement.Cell, members []Member) control.Record {
 	for _, candidate := range members {
 		agrees := func(id placement.MemberID) bool {
 			return slices.ContainsFunc(members, func(member Member) bool {
@@ -111,6 +127,7 @@ func diagnoseRecords(cell placement.Cell, members []Member, held, renewed contro
 		return member.Record.Holder != "" && member.Record.Holder != longest.Holder
 	})
 	timeLeft := longest.TimeLeft.Round(time.Millisecond)
+	winner := findMajorityRecord(cell, members)
 	switch {
 	case held.Holder != "" && hasVotingMajority:
 		return Held, fmt.Sprintf("%s holds the lease with token %d.", held.Holder, held.Token)
@@ -120,6 +137,9 @@ func diagnoseRecords(cell placement.Cell, members []Member, held, renewed contro
 	case !hasVotingMajority:
 		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
 			control.JoinLimited(absentNames))
+	case winner.Holder != "" && !hasRenewal(members, winner): // G4
+		return AwaitingCopy, fmt.Sprintf("%s runs and has won a majority, but has not renewed the lease. If this lasts, it waits for the other copies "+
+			"of the volume, because no majority knows the current generation. Start them or, if they are lost, promote this copy.", winner.Holder)
 	case renewed.Holder != "" && renewed.Token == longest.Token:
 		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
 			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+

@@ -12,7 +12,7 @@ keep a cell from its majority. A deletion had two more ways to forget a volume i
 
 - It accepted an idle majority although a minority knew a standby, which is the state of a server that is cut off from that majority. Every voter
   must now agree. A minority gets 1 s to receive a release.
-- After fetching a newer map, it still asked the cell that the older map gave a moved volume.
+- It asked the cell that an older map gave a moved volume ([bug 862](bug-862-deletion-uses-outdated-map.md)).
 
 **Tests.** `TestMembersWithoutUDPAreNoEvidenceOfFreeVolume`, `TestCheckWaitsForMembersThatLackNewMap`,
 `TestVolumeIsKeptWhileItsStandbyReachesOnlyMinority` and `TestDeletionWithOldMapAsksCurrentCellOfMovedVolume`.
