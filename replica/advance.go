@@ -66,8 +66,11 @@ func (t *Term) sendSet(mirrors []*mirror, set replicaSet, begun position, isReci
 	})
 }
 
-// sendUpdate sends u to mirrors concurrently, and passes each result to record.
+// sendUpdate sends u concurrently to mirrors, which have the served data, and passes each result to record. It raises their
+// write counters, so that a copy is current only if checkOwnCounter would let it succeed this one.
 func (t *Term) sendUpdate(mirrors []*mirror, u update, record func(*mirrorState, error)) {
+	u.Acknowledged = t.owner.counter.getValue().Acknowledged
+	u.Begun.raiseTo(u.Acknowledged)
 	var calls sync.WaitGroup
 	for _, m := range mirrors {
 		calls.Go(func() {
@@ -91,7 +94,7 @@ func (t *Term) listCurrentMirrors(servers []string) []*mirror {
 
 // hasCompleteSet reports whether the replica set is exactly this copy and current copies on all of peers.
 func (t *Term) hasCompleteSet(peers []string) bool {
-	set, members := t.owner.state.getSnapshot().replicaSet, []CopyID{t.owner.id}
+	set, members := t.owner.state.getSnapshot().replicaSet, []CopyID{t.owner.ID()}
 	for _, m := range t.listCurrentMirrors(peers) {
 		members = append(members, m.report.ID)
 	}
@@ -104,7 +107,7 @@ func (t *Term) hasLostMember(set replicaSet) bool {
 	possibleCount := 1
 	for _, l := range t.links.listLinks() {
 		m := l.mirror.Load()
-		if m == nil || l.server == pairServer || slices.Contains(set.Members, m.report.ID) || set.Anonymous.Count > 0 && m.report.HasGeneration {
+		if m == nil || l.server == pairServer || slices.ContainsFunc(set.Members, m.report.hasOrHadID) || set.Anonymous.Count > 0 && m.report.HasGeneration {
 			possibleCount++
 		}
 	}

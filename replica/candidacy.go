@@ -48,8 +48,12 @@ func (c *Copy) acquireTerm(ctx context.Context) (*Term, error) {
 		<-ctx.Done()
 		return nil, nil
 	}
-	askMembers := func(ctx context.Context) (volease.Generation, error) { return c.askMembers(ctx, stored.replicaSet) }
-	term, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsSoleCopy: stored.isSoleCopy(), AskPeer: askMembers})
+	if stored.isCopied() && !c.waitForOriginals(ctx, stored) {
+		return nil, nil
+	}
+	askMembers := func(ctx context.Context) (volease.Generation, error) { return c.askMembers(ctx, stored) }
+	isSoleCopy := stored.isSoleCopy() && !stored.mayBeOutdated()
+	term, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsSoleCopy: isSoleCopy, AskPeer: askMembers})
 	switch {
 	case err == nil && ctx.Err() != nil:
 		if hasFailureCause(ctx) {
@@ -87,11 +91,36 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, e
 	return term, nil
 }
 
-// askMembers asks the copies on all known servers until their answers decide whether set is current (G4).
-func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generation, error) {
+// askMembers asks the copies on all known servers until their answers decide whether stored is current (G4).
+func (c *Copy) askMembers(ctx context.Context, stored state) (volease.Generation, error) {
+	if stored.mayBeOutdated() {
+		c.logger.Warn("only the acceptors could confirm that this copy is current", "error", errUnconfirmedCopy)
+		return stored.Generation, errUnconfirmedCopy
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	servers := c.state.getSnapshot().Servers
+	servers, answers := c.state.getSnapshot().Servers, map[CopyID]replicaSet{}
+	reports, getCallError := c.collectReports(ctx, servers)
+	stored.addAnswer(answers, stored.replicaSet)
+	for answerCount := 0; ; {
+		generation, err := stored.evaluateAnswers(c.ID(), answers, answerCount == len(servers))
+		if err == nil {
+			return generation, nil
+		}
+		select {
+		case r := <-reports:
+			if r.addAnswer(answers, stored.replicaSet); !r.mayBeOutdated() {
+				answerCount++
+			}
+		case <-ctx.Done():
+			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err, "call_error", getCallError())
+			return generation, err
+		}
+	}
+}
+
+// collectReports asks each of servers until it has sent one report to the channel, or ctx ends. The function returns the last failure.
+func (c *Copy) collectReports(ctx context.Context, servers []string) (<-chan report, func() error) {
 	reports := make(chan report, len(servers))
 	var callError atomic.Pointer[error]
 	callError.Store(new(error))
@@ -107,20 +136,7 @@ func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generati
 			}
 		}()
 	}
-	answers := map[CopyID]replicaSet{}
-	for {
-		generation, err := set.evaluateAnswers(c.id, answers)
-		if err == nil {
-			return generation, nil
-		}
-		select {
-		case r := <-reports:
-			answers[r.ID] = r.replicaSet
-		case <-ctx.Done():
-			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err, "call_error", *callError.Load())
-			return generation, err
-		}
-	}
+	return reports, func() error { return *callError.Load() }
 }
 
 func (c *Copy) getReport(ctx context.Context, server string) (report, error) {
@@ -190,6 +206,9 @@ func (c *Copy) Promote(ctx context.Context) error {
 	}
 	err = term.advanceGeneration(ctx)
 	c.servedBlocks.resetBase(c.state.getSnapshot().Generation, position{})
+	if err == nil { // The operator has given up the writes of the other copies.
+		_, err = term.updateState(func(s *state) { s.History = nil })
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,8 @@ type Copy struct {
 	ownsHost bool
 	config   CopyConfig
 	// volume is the text of config.Volume.
-	volume     string
+	volume string
+	// id is the key of the stored state. ID differs from it in a copied directory.
 	id         CopyID
 	logger     *slog.Logger
 	closeFiles func() error
@@ -66,9 +68,10 @@ type Copy struct {
 	state     durableState
 	counter   *counterFile
 
-	recentWrites recentWrites
-	servedBlocks servedBlocks
-	version      atomic.Pointer[dataVersion]
+	recentWrites  recentWrites
+	appliedWrites appliedWrites
+	servedBlocks  servedBlocks
+	version       atomic.Pointer[dataVersion]
 	// peers changes only within an update of the state.
 	peers atomic.Pointer[[]string]
 	// term is the latest term of Run.
@@ -109,7 +112,7 @@ func (h *Host) OpenCopy(config CopyConfig) (*Copy, error) {
 	if err := c.loadDirectory(); err != nil {
 		return nil, errors.Join(err, atomicfile.UnlockAndClose(opened.File))
 	}
-	if err = c.SetPeers(config.Peers...); err == nil {
+	if err = cmp.Or(c.checkOrigin(), c.SetPeers(config.Peers...)); err == nil {
 		err = h.addCopy(c)
 	}
 	if err != nil {
@@ -119,7 +122,7 @@ func (h *Host) OpenCopy(config CopyConfig) (*Copy, error) {
 }
 
 // ID returns the ID under which replica sets list this copy.
-func (c *Copy) ID() CopyID { return c.id }
+func (c *Copy) ID() CopyID { return c.state.getSnapshot().getMemberID() }
 
 // OpenFile is os.OpenFile for the file name in the directory that the copy has locked, even if its path now names
 // another. Open the data with it, or that may belong to another generation. A new file gets the mode 0600.
@@ -142,7 +145,7 @@ func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
 // InitializeSet stores the first generation. Call it once on each first copy of a new volume, with the IDs of all of
 // them, while their data is equal. Without IDs, this is the only first copy. Never call it for a copy that is added later.
 func (c *Copy) InitializeSet(members ...CopyID) error {
-	members = sortMembers(members, []CopyID{c.id})
+	members = sortMembers(members, []CopyID{c.ID()})
 	if len(members) > MaxPeerCount+1 || members[0] == "" {
 		return fmt.Errorf("replica: members %q has an empty ID, or more than %d IDs", members, MaxPeerCount+1)
 	}
@@ -150,10 +153,11 @@ func (c *Copy) InitializeSet(members ...CopyID) error {
 }
 
 // Initialize is InitializeSet for first copies that do not know each other's IDs. There must be one other first copy for
-// each peer, or exactly one if there are no peers yet. The first primary resynchronizes the whole volume.
+// each peer, or at least one if there are no peers yet. The first primary needs an answer from every peer, and
+// resynchronizes the whole volume.
 func (c *Copy) Initialize() error {
 	anonymous := anonymousMembers{Count: max(1, len(c.getPeers()))}
-	return c.initializeState(replicaSet{HasGeneration: true, Members: []CopyID{c.id}, Anonymous: anonymous}, nil)
+	return c.initializeState(replicaSet{HasGeneration: true, Members: []CopyID{c.ID()}, Anonymous: anonymous}, nil)
 }
 
 func (c *Copy) initializeState(set replicaSet, checkpoints checkpointList) error {
@@ -182,6 +186,7 @@ func (c *Copy) SetPeers(servers ...string) error {
 			removed = nil
 		}
 		s.Servers = slices.Concat(removed[max(0, len(removed)-MaxPeerCount):], servers)
+		s.Anonymous = s.Anonymous.addPeers(len(servers))
 	})
 	for _, server := range c.state.getSnapshot().Servers {
 		c.host.getDetector(server)

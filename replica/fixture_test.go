@@ -394,7 +394,8 @@ func (s *testServer) getBlocks() (values [blockCount]int64) {
 	return values
 }
 
-// takeSnapshot saves the directory and the data. No write may be in progress. restore crashes the process first.
+// takeSnapshot saves the directory and the data. No write may be in progress. restore crashes the process first. It keeps
+// the inodes, as the rollback of a block device does.
 func (s *testServer) takeSnapshot() (restore func()) {
 	if p := s.process.Load(); p != nil {
 		p.fence.mutex.RLock()
@@ -405,8 +406,17 @@ func (s *testServer) takeSnapshot() (restore func()) {
 	directory, values := s.t.TempDir(), s.getBlocks()
 	requireError(s.t, os.CopyFS(directory, os.DirFS(s.directory)), nil)
 	return func() {
-		s.wipeDisk()
-		requireError(s.t, os.CopyFS(s.directory, os.DirFS(directory)), nil)
+		s.crashProcess()
+		entries, err := os.ReadDir(s.directory)
+		requireError(s.t, err, nil)
+		for _, entry := range entries {
+			path := filepath.Join(s.directory, entry.Name())
+			if content, err := os.ReadFile(filepath.Join(directory, entry.Name())); err == nil {
+				requireError(s.t, os.WriteFile(path, content, 0o600), nil)
+			} else {
+				requireError(s.t, os.Remove(path), nil)
+			}
+		}
 		for block, value := range values {
 			s.blocks[block].Store(value)
 		}

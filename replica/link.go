@@ -150,9 +150,9 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	if first.ID == "" {
 		return errNoCopyID
 	}
-	if first.ID == c.id {
+	if first.ID == c.ID() {
 		c.logger.Warn("a peer is this copy, or a duplicate of its directory", "server", l.server)
-		return fmt.Errorf("the copy on %s has this copy's ID %s", l.server, c.id)
+		return fmt.Errorf("the copy on %s has this copy's ID %s", l.server, c.ID())
 	}
 	if stored := c.state.getSnapshot(); !c.hasPeer(l.server) && !first.hasAtLeast(stored.Generation) {
 		return fmt.Errorf("the copy on the removed peer %s is not current", l.server)

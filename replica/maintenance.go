@@ -95,7 +95,7 @@ func (t *Term) storeCheckpoint(ctx context.Context, finished position) error {
 		return err
 	}
 	isNeeded := false
-	added := checkpoint{ID: rand.Text(), Copies: []CopyID{c.id}, Position: finished}
+	added := checkpoint{ID: rand.Text(), Copies: []CopyID{c.ID()}, Position: finished}
 	mirrors := t.mirrors.selectMirrors(func(m *mirror) bool {
 		if m.state.hasEqualData() {
 			added.Copies, isNeeded = append(added.Copies, m.report.ID), isNeeded || m.state.needsCheckpoint

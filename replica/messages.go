@@ -71,6 +71,8 @@ type mirroredWrite struct {
 	Extent       Extent   `json:"extent"`
 	Position     position `json:"position"`
 	Acknowledged position `json:"acknowledged"`
+	// Finished is the last write up to which the primary had none in progress. A primary that acknowledges in any order omits it.
+	Finished position `json:"finished,omitzero"`
 }
 
 // sessionPayload travels in Session.ID, which every transport forwards. At most one field is set.

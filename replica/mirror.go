@@ -148,7 +148,7 @@ type mirrorSet struct {
 
 func newMirrorSet(stored state, version dataVersion, equalVersions []dataVersion) *mirrorSet {
 	return &mirrorSet{
-		ownID: stored.ID, required: stored.replicaSet, attached: map[CopyID]*mirror{}, startCount: 1,
+		ownID: stored.getMemberID(), required: stored.replicaSet, attached: map[CopyID]*mirror{}, startCount: 1,
 		version: version, termVersion: newDataVersion(), equalVersions: [][]dataVersion{equalVersions},
 	}
 }

@@ -126,7 +126,7 @@ func (c *Copy) AdoptGeneration(_ context.Context, session Session, generation vo
 	case generation == volease.Generation{}:
 		return c.applyUpdate(session, update{})
 	default: // During a rolling upgrade, the primary may not have replica sets.
-		set := pairState{HasGeneration: true, Generation: generation}.convertToSet(c.id)
+		set := pairState{HasGeneration: true, Generation: generation}.convertToSet(c.ID())
 		return c.applyUpdate(session, update{Set: &set})
 	}
 }

@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
-	"slices"
+	"math"
 	"sync"
 )
 
@@ -46,8 +46,18 @@ func (p *pendingWrites) getFinishedSequence() uint64 {
 
 // waitForWrites waits for the writes that began before the call. Later writes neither wait nor delay it.
 func (p *pendingWrites) waitForWrites(ctx context.Context) error {
+	return p.waitUpTo(ctx, math.MaxUint64)
+}
+
+// waitUpTo is waitForWrites for the writes up to lastSequence.
+func (p *pendingWrites) waitUpTo(ctx context.Context, lastSequence uint64) error {
+	var channels []chan struct{}
 	p.mutex.Lock()
-	channels := slices.Collect(maps.Values(p.channels))
+	for sequence, done := range p.channels {
+		if sequence <= lastSequence {
+			channels = append(channels, done)
+		}
+	}
 	p.mutex.Unlock()
 	for _, done := range channels {
 		if err := waitForClose(ctx, done); err != nil {
@@ -55,4 +65,31 @@ func (p *pendingWrites) waitForWrites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// appliedWrites has the writes that a secondary has finished, which arrive in any order. The zero value is empty.
+type appliedWrites struct {
+	mutex sync.Mutex
+	// complete is the last write up to which none is missing. later has the finished writes after it.
+	complete position
+	later    map[position]bool
+}
+
+// addWrite records the end of w, and returns the last write up to which none is missing.
+func (a *appliedWrites) addWrite(w mirroredWrite) position {
+	if w.Finished == (position{}) {
+		return w.Position
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.later == nil {
+		a.later = map[position]bool{}
+	}
+	a.later[w.Position] = true
+	a.complete.raiseTo(w.Finished)
+	for a.later[position{Token: a.complete.Token, Sequence: a.complete.Sequence + 1}] {
+		a.complete.Sequence++
+	}
+	maps.DeleteFunc(a.later, func(p position, _ bool) bool { return !a.complete.isBefore(p) })
+	return a.complete
 }

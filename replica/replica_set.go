@@ -7,7 +7,10 @@ import (
 	"github.com/jinhae-cloud/volease"
 )
 
-// CopyID identifies one copy of a volume. It is random, and is drawn when an empty directory is opened.
+// maxHistoryLength limits replicaSet.History.
+const maxHistoryLength = 16
+
+// CopyID identifies one copy of a volume. It is random, and is drawn when an empty or a copied directory is opened.
 type CopyID string
 
 // replicaSet is a generation with the copies that may have it. Its methods are the rules G1 and G4, without I/O.
@@ -18,6 +21,8 @@ type replicaSet struct {
 	// Members is sorted.
 	Members   []CopyID         `json:"members,omitzero"`
 	Anonymous anonymousMembers `json:"anonymous,omitzero"`
+	// History has the tokens of the last generations before Generation, in ascending order.
+	History []uint64 `json:"history,omitzero"`
 }
 
 // anonymousMembers are members whose IDs are unknown: the other copy of a directory of format 1, or the other first
@@ -26,6 +31,16 @@ type replicaSet struct {
 type anonymousMembers struct {
 	Count         int                `json:"count"`
 	MinGeneration volease.Generation `json:"min_generation"`
+	// MaxCount is the highest number of peers since Copy.Initialize. Each of them may be a first copy.
+	MaxCount int `json:"max_count,omitzero"`
+}
+
+// addPeers returns a for a copy that has peerCount peers.
+func (a anonymousMembers) addPeers(peerCount int) anonymousMembers {
+	if a.Count > 0 && a.MinGeneration == (volease.Generation{}) && peerCount > a.Count {
+		a.MaxCount = max(a.MaxCount, peerCount)
+	}
+	return a
 }
 
 func sortMembers(lists ...[]CopyID) []CopyID {
@@ -48,12 +63,22 @@ func (s replicaSet) hasAtLeast(generation volease.Generation) bool {
 
 // beginAdvance returns what the holder with token stores before it publishes: a new generation with the union (G1, step 2).
 func (s replicaSet) beginAdvance(token uint64, target []CopyID) replicaSet {
-	return replicaSet{HasGeneration: true, Generation: s.Generation.Next(token), Members: sortMembers(s.Members, target), Anonymous: s.Anonymous}
+	next := replicaSet{HasGeneration: true, Generation: s.Generation.Next(token), Members: sortMembers(s.Members, target), Anonymous: s.Anonymous}
+	if next.History = s.History; token != s.Generation.Token {
+		next.History = append(slices.Clip(s.History[max(0, len(s.History)+1-maxHistoryLength):]), s.Generation.Token)
+	}
+	return next
 }
 
 // finishAdvance returns what the holder stores after it has published (G1, step 4).
 func (s replicaSet) finishAdvance(target []CopyID) replicaSet {
-	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target}
+	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target, History: s.History}
+}
+
+// hasSkippedTerm reports whether the generation of s provably descends from none that the term with token has created.
+func (s replicaSet) hasSkippedTerm(token uint64) bool {
+	tokens := append(slices.Clip(s.History), s.Generation.Token)
+	return token > tokens[0] && !slices.Contains(tokens, token)
 }
 
 // mergeSet returns what a recipient stores: the higher generation and, for equal ones, the smaller set (G1).
@@ -66,8 +91,8 @@ func (s replicaSet) mergeSet(received replicaSet) replicaSet {
 }
 
 // evaluateAnswers applies G4 for the copy own. It returns a generation above that of s if a copy has one, the generation of
-// s if all other members have answered, and an error otherwise.
-func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet) (volease.Generation, error) {
+// s if all other members have answered, and an error otherwise. isComplete means that all known servers have answered.
+func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet, isComplete bool) (volease.Generation, error) {
 	anonymousCount := 0
 	for id, answer := range answers {
 		if answer.Generation.Compare(s.Generation) > 0 {
@@ -82,8 +107,12 @@ func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet) (
 			return s.Generation, fmt.Errorf("the member %s has not answered", id)
 		}
 	}
-	if anonymousCount < s.Anonymous.Count {
-		return s.Generation, fmt.Errorf("%d of %d other copies with generation %s have answered", anonymousCount, s.Anonymous.Count, s.Anonymous.MinGeneration)
+	expectedCount := s.Anonymous.Count
+	if !isComplete {
+		expectedCount = max(expectedCount, s.Anonymous.MaxCount)
+	}
+	if anonymousCount < expectedCount {
+		return s.Generation, fmt.Errorf("%d of %d other copies with generation %s have answered", anonymousCount, expectedCount, s.Anonymous.MinGeneration)
 	}
 	return s.Generation, nil
 }

@@ -7,13 +7,20 @@ import (
 	"sync"
 )
 
-var errRolledBack = errors.New("the other copy has writes that this copy has lost")
+var (
+	errRolledBack = errors.New("the other copy has writes that this copy has lost")
+	errDiverged   = errors.New("the other copy has acknowledged writes that the primary never had; save its data, and empty its directory")
+)
 
 // runSession makes the data of m equal (G1, step 1), and then tests the session until it ends.
 func (l *link) runSession(m *mirror) error {
 	t := l.term
 	if err := t.checkOwnCounter(m.report); err != nil {
 		return err
+	}
+	if t.hasDiverged(m.report) {
+		l.mirror.Store(nil) // It is no source for a repair either.
+		return errDiverged
 	}
 	if err := t.checkPeerCounter(m); err != nil {
 		return err
@@ -61,6 +68,13 @@ func (t *Term) checkOwnCounter(witness report) error {
 	return errors.Join(errRolledBack, err)
 }
 
+// hasDiverged reports whether the copy with r has writes of a term that this copy has skipped. A term advances before it
+// acknowledges a write, so this copy descends from a rollback that no running node could detect.
+func (t *Term) hasDiverged(r report) bool {
+	set := t.owner.state.getSnapshot().replicaSet
+	return r.HasGeneration && set.hasSkippedTerm(r.Generation.Token) && set.hasSkippedTerm(r.Counter.Acknowledged.Token)
+}
+
 // checkPeerCounter keeps a rolled-back copy from winning while it waits for its resynchronization.
 func (t *Term) checkPeerCounter(m *mirror) error {
 	if m.report.IsRolledBack || !t.hasLostWrites(m.report) {
@@ -78,9 +92,9 @@ func (t *Term) mayLackAcknowledgedWrite(m *mirror) bool {
 	return isLater && own.Begun.Token != t.lease.Token() && t.hasServedData(m.report) && !t.mirrors.getState(m).hasEqualData()
 }
 
-// isRolledBack reports whether the copy with r lacks writes although its state would let it win. A sole copy cannot have a successor.
+// isRolledBack reports whether the copy with r may lack writes although its state would let it win. A sole copy cannot have a successor.
 func (t *Term) isRolledBack(r report) bool {
-	return r.IsRolledBack || r.isSoleCopy() || t.hasLostWrites(r)
+	return r.IsRolledBack || r.isSoleCopy() || r.isCopied() || t.hasLostWrites(r)
 }
 
 // hasLostWrites reports whether the copy with r has the current generation, and a write counter that is too low for it.
@@ -151,7 +165,10 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 func (t *Term) announceResynchronization(m *mirror, regions bitmap, hasServedData bool) error {
 	announcement := resynchronization{Regions: regions}
 	if !hasServedData {
-		announcement.IsRebuild, announcement.IsRolledBack = !t.hasServedData(m.report), t.isRolledBack(m.report)
+		// A power loss also lowers the write counter of a complete copy, so only an outdated state keeps Promote from accepting it.
+		r := m.report
+		announcement.IsRebuild = !r.hasAtLeast(t.owner.state.getSnapshot().Generation) || r.isSoleCopy() || r.mayBeOutdated()
+		announcement.IsRolledBack = t.isRolledBack(r)
 	}
 	return m.sendUpdate(update{Resynchronization: &announcement})
 }

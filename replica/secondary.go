@@ -40,7 +40,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 func (c *Copy) buildReport() (report, error) {
 	snapshot := c.state.getSnapshot()
 	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
-	r.Servers, r.ServerName = nil, c.host.config.Client.Name()
+	r.ID, r.BirthID, r.Servers, r.ServerName = r.getMemberID(), "", nil, c.host.config.Client.Name()
 	return r, snapshot.err
 }
 
@@ -57,7 +57,7 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 		if err := write(); err != nil || payload.Write == nil {
 			return err
 		}
-		return c.counter.raiseTo(writeCounter{Begun: payload.Write.Position, Acknowledged: payload.Write.Acknowledged})
+		return c.counter.raiseTo(writeCounter{Begun: c.appliedWrites.addWrite(*payload.Write), Acknowledged: payload.Write.Acknowledged})
 	})
 }
 

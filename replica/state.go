@@ -12,6 +12,7 @@ import (
 type state struct {
 	ID CopyID `json:"id"`
 	replicaSet
+	origin
 	// IsRebuilding is set while a resynchronization overwrites a stale or empty copy, whose data is then of no single time.
 	IsRebuilding bool `json:"is_rebuilding,omitzero"`
 	// IsRolledBack is set if a write counter shows that the data may be older than the generation states.

@@ -67,7 +67,7 @@ type PeerStatus struct {
 // GetStatus waits for neither the disk nor the network.
 func (c *Copy) GetStatus() Status {
 	stored := c.state.getSnapshot()
-	status := Status{Volume: c.config.Volume, ID: c.id, Generation: stored.Generation, Members: slices.Clone(stored.Members)}
+	status := Status{Volume: c.config.Volume, ID: c.ID(), Generation: stored.Generation, Members: slices.Clone(stored.Members)}
 	switch term, refused := c.getHeldTerm(), c.staleGeneration.Load(); {
 	case stored.err != nil:
 		status.Role = RoleFailed

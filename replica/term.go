@@ -78,7 +78,7 @@ func (t *Term) commitRead(ctx context.Context, extent Extent, repairCount uint64
 
 // Write runs writeLocal for extent and, concurrently, writePeer for each other copy that has a session. writePeer must pass the
 // write to ApplyWrite of the copy on its session's Server. session is the client's; if it has ended, the error is ErrFenced.
-// If Write returns nil, the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
+// Write also waits for the writes that began earlier. If it returns nil, the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
 func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeLocal func() error, writePeer func(context.Context, Session) error) error {
 	if err := t.beginRequest(ctx, extent); err != nil {
 		return err
@@ -92,10 +92,14 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 		}
 		sequence, finishWrite := t.writes.addWrite()
 		defer finishWrite()
-		w.Position = position{Token: t.lease.Token(), Sequence: sequence}
+		w.Position, w.Finished = position{Token: t.lease.Token(), Sequence: sequence}, t.getLastPosition()
 		return t.writeCopies(w, writeLocal, writePeer)
 	})
 	if err != nil {
+		return err
+	}
+	// The acknowledged writes have no gap, so the copy with the highest write counter has all of them.
+	if err := t.writes.waitUpTo(ctx, w.Position.Sequence); err != nil {
 		return err
 	}
 	if err := t.commitRequest(ctx, extent, t.mirrors.canAcknowledgeWrite); err != nil {

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+)
+
+// writeOutOfOrder acknowledges two concurrent writes. It takes a snapshot of s when the second has ended there, and the
+// first has not begun.
+func (t *testTerm) writeOutOfOrder(s *testServer) (restore func()) {
+	hasBegun, hasSnapshot := make(chan struct{}), make(chan struct{})
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	delayOn := func(name string) {
+		if name == s.name {
+			close(hasBegun)
+			<-hasSnapshot
+		}
+	}
+	results := [2]error{}
+	s.t.Cleanup(func() { requireEqual(s.t, "the errors of the writes", results, [2]error{}) })
+	writes.Go(func() {
+		results[0] = t.Write(context.Background(), t.session, getBlockExtent(0), func() error {
+			delayOn(t.server.name)
+			return t.server.buildWrite(0, 2)()
+		}, func(ctx context.Context, session Session) error {
+			delayOn(session.Server)
+			return t.buildPeerWrite(0, 2)(ctx, session)
+		})
+	})
+	<-hasBegun
+	writes.Go(func() { results[1] = t.writeBlock(1, 2) })
+	s.waitUntil("the second write has ended on all copies", func() bool {
+		t.writes.mutex.Lock()
+		defer t.writes.mutex.Unlock()
+		return s.blocks[1].Load() == 2 && len(t.writes.channels) == 1
+	})
+	time.Sleep(100 * time.Millisecond) // A primary that acknowledges in any order raises its counter.
+	defer close(hasSnapshot)
+	return s.takeSnapshot()
+}
+
+// Bug 506.
+func TestSnapshotDuringConcurrentWritesLosesNone(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			v := newTestVolume(t, modeFiles, 4*time.Second)
+			v.servers[0].hostConfig.PeerTimeout = testTimeout / 4
+			v.createCopies(3)
+			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := term.writeOutOfOrder(restored)
+			a.crashProcess()
+			v.servers[1].crashProcess()
+			restore()
+			hasWon := make(chan struct{})
+			witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+				if r.Method == methodOpenSession {
+					_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
+				}
+				return handle()
+			})
+			restoredTerm := restored.waitForTerm()
+			witness.startRun()
+			close(hasWon)
+			_, err := restoredTerm.readBlock(0)
+			requireError(t, err, ErrNotPrimary)
+			successor := witness.waitForTerm()
+			successor.requireBlock(0, 2)
+			successor.requireBlock(1, 2)
+		})
+	}
+}
+
+// saveCounter returns a function that crashes s, and loses the later changes of its write counter, as a power loss does.
+func (s *testServer) saveCounter() (cutPower func()) {
+	path := filepath.Join(s.directory, counterFileName)
+	content, err := os.ReadFile(path)
+	requireError(s.t, err, nil)
+	return func() {
+		s.crashProcess()
+		requireError(s.t, os.WriteFile(path, content, 0o600), nil)
+	}
+}
+
+// Bug 710.
+func TestCurrentCopyTakesOverAfterItsPowerLoss(t *testing.T) {
+	v := newTestVolume(t, modeFiles, 4*time.Second)
+	v.createCopies(2)
+	a, b := v.servers[0], v.servers[1]
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	cutPower := a.saveCounter()
+	term.requireWrite(0, 2)
+	term.requireWrite(0, 3)
+	cutPower()
+	a.openCopy()
+	b.waitForCompleteTerm()
+	requireError(t, b.stopRun(), context.Canceled)
+	a.startRun()
+	a.waitUntil("a has had a term", func() bool { return a.getCopy().term.Load() != nil })
+	requireError(t, waitForClose(t.Context(), a.getCopy().term.Load().contacted), nil)
+	requireEqual(t, "the role of a", a.getCopy().GetStatus().Role, RolePrimary)
+	a.waitForTerm().requireBlock(0, 3)
+}
+
+// Bug 761.
+func TestCompleteCopyCanBePromotedAfterItsPowerLoss(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	cutPower := b.saveCounter()
+	term.requireWrite(0, 2)
+	cutPower()
+	term.reconnectPeer(b)
+	a.crashProcess()
+	requireError(t, b.getCopy().Promote(t.Context()), nil)
+	b.waitForTerm().requireBlock(0, 2)
+}
