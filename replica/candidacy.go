@@ -72,7 +72,7 @@ func (c *Copy) acquireTerm(ctx context.Context) (*Term, error) {
 
 // acquireAs waits for the lease, and then fences the writes of earlier terms.
 func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, error) {
-	options := append(slices.Concat(c.listRequestOptions(), c.config.Options), volease.WithMinToken(c.fence.Token()), volease.WithReplica(replica))
+	options := append(slices.Concat(c.listRequestOptions(), c.config.Options, c.listRankOptions()), volease.WithMinToken(c.fence.Token()), volease.WithReplica(replica))
 	lease, err := c.host.config.Client.Acquire(ctx, c.config.Volume, options...)
 	if err != nil {
 		return nil, err
@@ -156,6 +156,9 @@ func (c *Copy) runTerm(ctx context.Context, term *Term, serve func(context.Conte
 	lease := term.lease
 	c.logger.Info("became primary", "token", lease.Token())
 	c.term.Store(term)
+	if rank := c.rank.Load(); rank != nil { // SetRank may have missed both the request and the term.
+		lease.SetRank(*rank)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The sessions outlast ctx, or the last writes before a shutdown would make the other copies stale.

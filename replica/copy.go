@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease"
@@ -74,6 +75,10 @@ type Copy struct {
 	version       atomic.Pointer[dataVersion]
 	// peers changes only within an update of the state.
 	peers atomic.Pointer[[]string]
+	// rank is nil before SetRank.
+	rank atomic.Pointer[int]
+	// sessionSlot is held while a request for a session waits for the disk. Later ones wait only as long as their callers.
+	sessionSlot *semaphore.Weighted
 	// term is the latest term of Run.
 	term atomic.Pointer[Term]
 	// staleGeneration is the last generation for which the lease was refused.
@@ -106,7 +111,7 @@ func (h *Host) OpenCopy(config CopyConfig) (*Copy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
-	c := &Copy{host: h, config: config, volume: config.Volume.String(), directory: opened}
+	c := &Copy{host: h, config: config, volume: config.Volume.String(), directory: opened, sessionSlot: semaphore.NewWeighted(1)}
 	c.logger, c.closeFiles = h.logger.With("volume", c.volume), sync.OnceValue(c.releaseDirectory)
 	c.setVersion(newDataVersion())
 	if err := c.loadDirectory(); err != nil {

@@ -161,7 +161,7 @@ func (h *Host) HandleCall(ctx context.Context, message []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil { // A late methodOpenSession would end the session of its repetition.
 		return nil, err
 	}
-	answer, err := c.handleRequest(r)
+	answer, err := c.handleRequest(ctx, r)
 	if err != nil {
 		return nil, err
 	}

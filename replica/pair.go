@@ -103,12 +103,12 @@ func (pairTransport) canPing() bool { return false }
 
 // OpenSession answers Peer.OpenSession. It begins a session with the primary that has token, after the writes of earlier
 // ones have finished. For the token 0, which no lease has, it only describes this copy.
-func (c *Copy) OpenSession(_ context.Context, token uint64) (Session, error) {
+func (c *Copy) OpenSession(ctx context.Context, token uint64) (Session, error) {
 	r := request{Method: methodOpenSession, Session: Session{Token: token}}
 	if token == 0 {
 		r.Method = methodGetReport
 	}
-	answer, err := c.handleRequest(r)
+	answer, err := c.handleRequest(ctx, r)
 	if err != nil {
 		return Session{}, err
 	}

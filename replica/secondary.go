@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ func newDataVersion() dataVersion { return dataVersion(rand.Text()) }
 
 func (c *Copy) setVersion(version dataVersion) { c.version.Store(&version) }
 
-func (c *Copy) handleRequest(r request) (answer response, err error) {
+func (c *Copy) handleRequest(ctx context.Context, r request) (answer response, err error) {
 	if err := c.config.CheckData(); err != nil {
 		return answer, err
 	}
@@ -23,6 +24,10 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 		answer.Report, err = c.buildReport()
 		answer.Report.Checkpoints = nil
 	case methodOpenSession:
+		if err := c.sessionSlot.Acquire(ctx, 1); err != nil {
+			return answer, err
+		}
+		defer c.sessionSlot.Release(1)
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()

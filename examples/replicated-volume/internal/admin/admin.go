@@ -22,6 +22,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// callTimeout is longer than a VM host's, because a busy server must not fail a command.
 	callTimeout = 5 * rpc.HeartbeatTimeout
+	// deleteTimeout ends the wait for a server whose disk hangs, and which still sends heartbeats.
+	deleteTimeout = 10 * time.Second
 	// logInterval separates the messages about the reason for which a command waits.
 	logInterval = 5 * time.Second
 )
@@ -47,6 +49,10 @@ func (v Volume) Create(ctx context.Context, size int64, servers []string) error 
 		status, err := decodeJSON[store.Status](v.callServer(ctx, server, "open-copy", argument))
 		if err != nil {
 			return err
+		}
+		if !slices.Equal(status.Placement.Servers, servers) { // Another of those copies may have data.
+			return fmt.Errorf("the volume already has a copy on %s, with the servers %v; create it on those and then move its copies, or use a new volume ID",
+				server, status.Placement.Servers)
 		}
 		isNew = isNew && status.Role == replica.RoleEmpty
 		argument.Members = append(argument.Members, status.ID)
@@ -96,8 +102,8 @@ func (v Volume) WaitForCopies(ctx context.Context) error {
 	})
 }
 
-// waitOnPrimary returns the placement whose copies are current. After logInterval it fails with their states.
-func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.Placement, error) {
+// waitOnPrimary returns the placement and the members, once they are current. After logInterval it fails with their states.
+func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.Message, error) {
 	waitContext, cancel := context.WithTimeout(ctx, logInterval)
 	defer cancel()
 	result, err := v.callServer(waitContext, primary.ServiceAddress, "wait", rpc.Message{Token: primary.Token})
@@ -106,13 +112,13 @@ func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.
 			err = errors.New(formatDetails(status))
 		}
 	}
-	return result.Placement, err
+	return result, err
 }
 
 // RemoveCopy verifies the primary's data, keeps the copy on server current until all others are, and then deletes it.
 // The server may be down.
 func (v Volume) RemoveCopy(ctx context.Context, server string) error {
-	var placement rpc.Placement
+	var remaining rpc.Message
 	var verifiedToken uint64
 	err := v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
 		// The copy on server may have the only intact data of a sector that nothing has read since its damage.
@@ -124,9 +130,9 @@ func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 		}
 		err := v.removeFromPlacement(ctx, primary, server)
 		if err == nil {
-			placement, err = v.waitOnPrimary(ctx, primary)
+			remaining, err = v.waitOnPrimary(ctx, primary)
 		}
-		if err == nil && slices.Contains(placement.Servers, server) {
+		if err == nil && slices.Contains(remaining.Placement.Servers, server) {
 			err = errors.New("a concurrent change has added the copy again")
 		}
 		return err
@@ -134,9 +140,11 @@ func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 	if err != nil {
 		return err
 	}
-	_, err = v.callServer(ctx, server, "delete-copy", rpc.Message{Placement: placement})
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	_, err = v.callServer(ctx, server, "delete-copy", remaining)
 	if errors.Is(err, rpc.ErrNoResponse) {
-		slog.Warn("the volume has no copy on this server, but files may be left there; repeat the command if it returns", "error", err, "copies", placement.Servers)
+		slog.Warn("the volume has no copy on this server, but files may be left there; repeat the command if it returns", "error", err, "copies", remaining.Placement.Servers)
 		return nil
 	}
 	return err

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/datafile"
@@ -36,7 +37,9 @@ type volumeCopy struct {
 	placement placementState
 	term      atomic.Pointer[latestTerm]
 	// writeMutex gives all copies the same order of writes. A store for deep queues would lock ranges. It guards session.
-	writeMutex sync.Mutex
+	writeMutex countingMutex
+	// localWriteDuration is the time.Duration of the last local write of a client.
+	localWriteDuration atomic.Int64
 	// session is the latest one of the VM host.
 	session replica.Session
 	// isDamaged is set from the discovery of a damaged sector until a scrub has repaired all of them.
@@ -61,6 +64,7 @@ type latestTerm struct {
 // newCopy returns a copy that is not open yet, and stops with ctx.
 func (s *server) newCopy(ctx context.Context, volume volease.VolumeID, directory string) *volumeCopy {
 	c := &volumeCopy{server: s, volume: volume, directory: directory}
+	c.placement.updateSlot = semaphore.NewWeighted(1)
 	c.term.Store(&latestTerm{replaced: make(chan struct{})})
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	return c
@@ -77,8 +81,6 @@ func (c *volumeCopy) openFiles() (err error) {
 			}
 			return errors.New("the data file is not loaded")
 		},
-		// `volease rebalance` returns a volume to the first server of its placement.
-		Options: []volease.AcquireOption{volease.WithRank(slices.Index(c.placement.get().Servers, c.server.address))},
 	}
 	if c.server.removeCopyAt != nil {
 		config.RemoveCopy = c.evictCopy
@@ -89,12 +91,15 @@ func (c *volumeCopy) openFiles() (err error) {
 	if c.data, err = datafile.Open(c.local.OpenFile, c.fail); err != nil {
 		return errors.Join(err, c.local.Close())
 	}
-	if err = c.data.Load(); err != nil && !c.hasGeneration() {
+	if err = c.data.Load(); err == nil {
+		err = c.local.ConfirmMove() // Load accepts a copied data file only after the operator's statement that it is the latest.
+	} else if !c.hasGeneration() {
 		err = c.local.MarkDamaged(replica.Extent{Size: maxExtentSize}) // An interrupted rebuild begins again.
 	}
 	if err != nil {
 		return errors.Join(err, c.local.Close(), c.data.Close())
 	}
+	c.setRank(c.placement.get())
 	data.Store(c.data)
 	c.isOpen = true
 	return nil

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -139,6 +140,11 @@ func (s *multiServer) deleteCopy(_ context.Context, argument rpc.Message) (rpc.M
 	}
 	if own := c.placement.get(); isNewer(own, argument.Placement) {
 		return rpc.Message{}, fmt.Errorf("%w: the copy has the later placement %v", rpc.ErrInvalidRequest, own.Servers)
+	}
+	// The operator may have named this server by another address than the placement does.
+	if slices.Contains(argument.Placement.Servers, s.address) || slices.Contains(argument.Members, c.getStatus().ID) {
+		return rpc.Message{}, fmt.Errorf("%w: the volume still uses the copy on %s; name the server as its placement %v does",
+			rpc.ErrInvalidRequest, s.address, argument.Placement.Servers)
 	}
 	err := errors.Join(c.closeFiles((*replica.Copy).Delete), os.RemoveAll(c.directory), syncDirectory(filepath.Dir(c.directory)))
 	if err == nil {

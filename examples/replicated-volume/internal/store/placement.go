@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -30,8 +32,8 @@ type placementFile struct {
 // placementState is a copy's record of the servers that should have a copy. Only the primary changes it, and the
 // copies then exchange it. Safety does not depend on it: package replica decides which copies are current.
 type placementState struct {
-	// updateMutex serializes the updates, and is held while they wait for the disk.
-	updateMutex sync.Mutex
+	// updateSlot serializes the updates, and is held while they wait for the disk.
+	updateSlot *semaphore.Weighted
 	// path is empty if the placement comes from the command line.
 	path, volume string
 
@@ -121,16 +123,25 @@ func (c *volumeCopy) listPeers(placement rpc.Placement) []string {
 	return withoutServer(placement.Servers, c.server.address)
 }
 
+// setRank lets `volease rebalance` return the volume to the first server of placement. A removed copy comes last.
+func (c *volumeCopy) setRank(placement rpc.Placement) {
+	c.local.SetRank(slices.Index(append(slices.Clip(placement.Servers), c.server.address), c.server.address))
+}
+
 // updatePlacement applies what change makes of the placement if that is newer, and returns the resulting placement.
-func (c *volumeCopy) updatePlacement(change func(rpc.Placement) rpc.Placement) (rpc.Placement, error) {
+// An empty copy also takes other servers for the same version, as from the correction of a failed command.
+func (c *volumeCopy) updatePlacement(ctx context.Context, change func(rpc.Placement) rpc.Placement) (rpc.Placement, error) {
 	if c.placement.path == "" {
 		return rpc.Placement{}, fmt.Errorf("%w: the command serve takes its peers from --peer; restart each copy with the new ones", rpc.ErrInvalidRequest)
 	}
-	c.placement.updateMutex.Lock()
-	defer c.placement.updateMutex.Unlock()
+	if err := c.placement.updateSlot.Acquire(ctx, 1); err != nil {
+		return rpc.Placement{}, err
+	}
+	defer c.placement.updateSlot.Release(1)
 	current := c.placement.get()
 	next := change(current)
-	if !isNewer(next, current) {
+	isCorrection := next.Version == current.Version && !slices.Equal(next.Servers, current.Servers) && c.local.GetStatus().Role == replica.RoleEmpty
+	if !isNewer(next, current) && !isCorrection {
 		return current, nil
 	}
 	if count := len(next.Servers); count == 0 || count > 1+replica.MaxPeerCount {
@@ -139,6 +150,7 @@ func (c *volumeCopy) updatePlacement(change func(rpc.Placement) rpc.Placement) (
 	if err := c.placement.store(next); err != nil {
 		return current, err
 	}
+	c.setRank(next)
 	return next, c.local.SetPeers(c.listPeers(next)...)
 }
 
@@ -148,9 +160,11 @@ func (c *volumeCopy) exchangePlacement(ctx context.Context, server string) error
 	if c.placement.path == "" {
 		return nil
 	}
-	result, err := c.callPeer(ctx, rpc.HeartbeatTimeout, server, "start-copy", rpc.Message{Placement: c.placement.get()})
+	callContext, cancel := context.WithTimeout(ctx, c.server.diskTimeout) // A server whose disk hangs still sends heartbeats.
+	defer cancel()
+	result, err := c.callPeer(callContext, rpc.HeartbeatTimeout, server, "start-copy", rpc.Message{Placement: c.placement.get()})
 	if err == nil {
-		_, err = c.updatePlacement(func(rpc.Placement) rpc.Placement { return result.Placement })
+		_, err = c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return result.Placement })
 		c.placement.confirm(server, result.Placement)
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 // addPlacementMethods adds the methods that create, add and remove copies.
 func (s *multiServer) addPlacementMethods(mux *http.ServeMux) {
 	for name, method := range map[string]rpc.Method{
-		"open-copy":       s.routeToNewCopy((*volumeCopy).serveStatus),
+		"open-copy":       s.routeToNewCopy((*volumeCopy).serveOpen),
 		"initialize-copy": s.routeToCopy((*volumeCopy).serveInitialize),
 		"start-copy":      s.routeToNewCopy((*volumeCopy).serveStart),
 		"promote-copy":    s.promoteCopy,
@@ -39,19 +39,33 @@ func (s *multiServer) routeToNewCopy(method copyMethod) rpc.Method {
 	}
 }
 
-// serveInitialize makes an empty copy one of the first copies of a new volume.
-func (c *volumeCopy) serveInitialize(_ context.Context, argument rpc.Message) (rpc.Message, error) {
-	if c.local.GetStatus().Role != replica.RoleEmpty {
-		return rpc.Message{}, fmt.Errorf("%w: the copy is not empty", rpc.ErrInvalidRequest)
+// serveOpen returns the copy's status. An empty copy first takes argument.Placement.
+func (c *volumeCopy) serveOpen(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	if c.local.GetStatus().Role == replica.RoleEmpty {
+		if _, err := c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return argument.Placement }); err != nil {
+			return rpc.Message{}, err
+		}
 	}
-	if err := c.data.Create(argument.Size); err != nil {
+	return c.serveStatus(ctx, argument)
+}
+
+// serveInitialize makes an empty copy one of the first copies of a new volume.
+func (c *volumeCopy) serveInitialize(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	if err := c.placement.updateSlot.Acquire(ctx, 1); err != nil {
+		return rpc.Message{}, err
+	}
+	defer c.placement.updateSlot.Release(1)
+	if servers := c.placement.get().Servers; c.local.GetStatus().Role != replica.RoleEmpty || !slices.Equal(servers, argument.Placement.Servers) {
+		return rpc.Message{}, fmt.Errorf("%w: the copy is not empty, or a concurrent command has placed it on %v", rpc.ErrInvalidRequest, servers)
+	}
+	if err := c.data.Initialize(argument.Size); err != nil {
 		return rpc.Message{}, err
 	}
 	return rpc.Message{}, c.local.InitializeSet(argument.Members...)
 }
 
-func (c *volumeCopy) serveStart(_ context.Context, argument rpc.Message) (rpc.Message, error) {
-	placement, err := c.updatePlacement(func(rpc.Placement) rpc.Placement { return argument.Placement })
+func (c *volumeCopy) serveStart(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	placement, err := c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return argument.Placement })
 	startCopy(c)
 	return rpc.Message{Placement: placement}, err
 }
@@ -61,7 +75,7 @@ func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message
 	if _, err := c.getTerm(ctx, argument.Token); err != nil {
 		return rpc.Message{}, err
 	}
-	placement, err := c.updatePlacement(func(current rpc.Placement) rpc.Placement {
+	placement, err := c.updatePlacement(ctx, func(current rpc.Placement) rpc.Placement {
 		if current.Version != argument.Placement.Version {
 			return current
 		}
@@ -76,15 +90,17 @@ func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message
 	return rpc.Message{Placement: placement}, err
 }
 
-// serveWait returns the placement once exactly its copies are current, and all of them have stored it.
+// serveWait returns the placement and the members once exactly its copies are current, and all of them have stored it.
 func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
 	term, err := c.getTerm(ctx, argument.Token)
 	if err != nil {
 		return rpc.Message{}, err
 	}
-	c.placement.updateMutex.Lock() // An update passes its peers to package replica last.
+	if err := c.placement.updateSlot.Acquire(ctx, 1); err != nil { // An update passes its peers to package replica last.
+		return rpc.Message{}, err
+	}
 	placement := c.placement.get()
-	c.placement.updateMutex.Unlock()
+	c.placement.updateSlot.Release(1)
 	if err := term.WaitForPeers(ctx); err != nil {
 		return rpc.Message{}, err
 	}
@@ -94,7 +110,7 @@ func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.M
 	if isNewer(c.placement.get(), placement) {
 		err = errors.New("the placement has changed")
 	}
-	return rpc.Message{Placement: placement}, err
+	return rpc.Message{Placement: placement, Members: c.local.GetStatus().Members}, err
 }
 
 // checkDamage fails while the copy on server or this one awaits a repair.

@@ -112,7 +112,11 @@ func (c *volumeCopy) serveWrite(ctx context.Context, argument rpc.Message) (rpc.
 
 // writeData writes to all copies. The caller holds writeMutex.
 func (c *volumeCopy) writeData(ctx context.Context, term *replica.Term, session replica.Session, data []byte, offset int64) error {
-	writeLocal := func() error { return c.data.Write(data, offset) }
+	writeLocal := func() error {
+		startTime := time.Now()
+		defer func() { c.localWriteDuration.Store(int64(time.Since(startTime))) }()
+		return c.data.Write(data, offset)
+	}
 	writePeer := func(ctx context.Context, session replica.Session) error {
 		return c.mirrorWrite(ctx, session, data, offset)
 	}

@@ -4,13 +4,19 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
 
-// chunkSize is the unit of resynchronization and of a scrub.
-const chunkSize = 256 << 10
+const (
+	// chunkSize is the unit of resynchronization and of a scrub.
+	chunkSize          = 256 << 10
+	waiterPollInterval = 10 * time.Millisecond
+)
 
 // resynchronizePeer copies the chunks of extents whose hashes differ.
 func (c *volumeCopy) resynchronizePeer(ctx context.Context, session replica.Session, extents []replica.Extent) error {
@@ -51,7 +57,37 @@ func (c *volumeCopy) resynchronizeChunk(ctx context.Context, session replica.Ses
 	if err := c.local.ReadLocal(func() error { return c.readWithRepair(ctx, buffer, offset, c.repairDamage) }); err != nil {
 		return err
 	}
-	ctx, cancel := replica.WithProgressTimeout(ctx, c.server.peerTimeout)
+	ctx, cancel := c.limitChunkWrite(ctx)
 	defer cancel()
 	return c.mirrorWrite(ctx, session, buffer, offset)
+}
+
+// limitChunkWrite allows what a mirrored write would get: the peer timeout beyond the time of a local write. While it
+// delays no request, it also allows the disk timeout. The caller holds writeMutex.
+func (c *volumeCopy) limitChunkWrite(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := c.server.peerTimeout + time.Duration(c.localWriteDuration.Load())
+	shortContext, cancelShort := replica.WithProgressTimeout(ctx, timeout)
+	longContext, cancelLong := replica.WithProgressTimeout(context.WithoutCancel(shortContext), timeout+c.server.diskTimeout)
+	callContext, cancel := context.WithCancelCause(longContext)
+	context.AfterFunc(shortContext, func() {
+		for ctx.Err() == nil && c.writeMutex.waiterCount.Load() == 0 && sleep(callContext, waiterPollInterval) {
+		}
+		cancel(context.Cause(shortContext))
+	})
+	return callContext, func() {
+		cancelLong()
+		cancelShort()
+	}
+}
+
+// countingMutex tells its holder whether it delays anyone.
+type countingMutex struct {
+	sync.Mutex
+	waiterCount atomic.Int32
+}
+
+func (m *countingMutex) Lock() {
+	m.waiterCount.Add(1)
+	defer m.waiterCount.Add(-1)
+	m.Mutex.Lock()
 }

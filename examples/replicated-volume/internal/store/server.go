@@ -43,6 +43,7 @@ type server struct {
 	address      string
 	directory    string
 	peerTimeout  time.Duration
+	diskTimeout  time.Duration
 	leases       *volease.Client
 	transport    *rpc.Client
 	host         *replica.Host
@@ -63,6 +64,7 @@ func openServer(config Config, stateFileName string) (*server, error) {
 		address:      config.Address.String(),
 		directory:    filepath.Clean(config.Directory), // MkdirAll must create the directory that package replica locks.
 		peerTimeout:  cmp.Or(config.Host.PeerTimeout, replica.DefaultHostPeerTimeout),
+		diskTimeout:  cmp.Or(config.Host.DiskTimeout, replica.DefaultDiskTimeout),
 		transport:    rpc.NewClient(config.Address.Addr()),
 		copies:       map[string]*volumeCopy{},
 		removeCopyAt: config.RemoveCopy,

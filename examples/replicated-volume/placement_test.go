@@ -1,0 +1,112 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// callForCreation makes one call of the command create-volume for servers, on the first of them.
+func (f *testFleet) callForCreation(volume admin.Volume, method string, servers ...string) {
+	f.t.Helper()
+	argument := rpc.Message{Volume: volume.ID.String(), Size: volumeSize, Placement: rpc.Placement{Servers: servers}, Members: []replica.CopyID{"other"}}
+	_, err := f.transport.Call(newContext(f.t), servers[0], method, argument)
+	requireNoError(f.t, err)
+}
+
+// Bug 712.
+func TestCorrectedCreationReplacesPlacementOfEmptyCopyOnly(t *testing.T) {
+	f := startTestFleet(t, 2)
+	mistyped := testenv.FindFreeAddress(t).String()
+	c := &testClient{t: t, volume: f.generateVolume("empty")}
+	f.requireFailure(c, "no response", "create-volume", f.addresses[0], mistyped)
+	f.runCommand(c.volume, "create-volume", "--size-mib", "1", f.addresses[0], f.addresses[1])
+	c = attachClient(t, c.volume)
+	c.writeValue("one", 0)
+
+	initialized := &testClient{t: t, volume: f.generateVolume("initialized")}
+	for _, method := range []string{"open-copy", "initialize-copy"} {
+		f.callForCreation(initialized.volume, method, f.addresses[0], mistyped)
+	}
+	f.requireFailure(initialized, "already has a copy", "create-volume", f.addresses[1], f.addresses[0])
+
+	f.processes[0].Kill()
+	c.requireValue("one", 0)
+}
+
+// Bug 762.
+func TestInterruptedCreationIsRepeatedUnlessFileHasData(t *testing.T) {
+	f := startTestFleet(t, 1)
+	blank, used := &testClient{t: t, volume: f.generateVolume("blank")}, &testClient{t: t, volume: f.generateVolume("used")}
+	f.callForCreation(blank.volume, "open-copy", f.addresses...)
+	f.callForCreation(used.volume, "open-copy", f.addresses...)
+	f.processes[0].Kill()
+	runScript(t, f.directories[0], "truncate -s 1048577 volumes/*/data; printf one | dd of=$(echo volumes/*used*/data) bs=1 seek=700000 conv=notrunc")
+	f.startServer(0)
+	testenv.WaitUntil(t, testTimeout, "both copies are open", func() bool {
+		return strings.Count(testenv.RunCommand(t, testTimeout, f.buildCommand("status", f.addresses[0])), " empty") == 2
+	})
+	f.runCommand(blank.volume, "create-volume", "--size-mib", "2", f.addresses[0])
+	attachClient(t, blank.volume).requireValue("\x00", volumeSize)
+	f.requireFailure(used, "may be data", "create-volume", f.addresses[0])
+	runScript(t, f.directories[0], "grep -q one volumes/*used*/data")
+}
+
+// Bug 850.
+func TestRemovalByOtherAddressKeepsCopy(t *testing.T) {
+	f := startTestFleet(t, 1)
+	c := f.createVolume(t, "volume", f.addresses...)
+	f.requireFailure(c, "still uses the copy", "remove-copy", "[::ffff:"+strings.Replace(f.addresses[0], ":", "]:", 1))
+	c.requireValue("one", 0)
+}
+
+// Bug 764. With their first ranks, neither the standby nor the holder would be better than the added copy.
+func TestRanksFollowPlacement(t *testing.T) {
+	testenv.BuildBinary(t, "cmd/volease")
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	for _, command := range []string{"remove-copy", "add-copy", "transfer"} {
+		f.runCommand(c.volume, command, f.addresses[0])
+	}
+	f.waitForStandbys("server-1", 1)
+	f.expectRows(1, "moved\tserver-0\tserver-1", "rebalance")
+
+	f.runCommand(c.volume, "add-copy", f.addresses[2])
+	f.runCommand(c.volume, "transfer", f.addresses[2])
+	for _, command := range []string{"remove-copy", "add-copy"} {
+		for _, address := range f.addresses[:2] {
+			f.runCommand(c.volume, command, address)
+		}
+	}
+	f.runCommand(c.volume, "wait")
+	f.waitForStandbys("server-0", 1)
+	f.expectRows(0, "moved\tserver-2", "rebalance")
+}
+
+// Bug 277.
+func TestDocumentedMoveSurvivesRestartOfCell(t *testing.T) {
+	v := createTestVolume(t)
+	c, _, primary, secondary := v.startCopies()
+	c.writeValue("one", 0)
+	secondary.Kill()
+	primary.Kill()
+	target := t.TempDir()
+	requireNoError(t, os.CopyFS(target, os.DirFS(v.directories[0])))
+	requireNoError(t, os.Remove(filepath.Join(target, "data.identity")))
+	v.directories[0] = target
+	for index := range v.cluster.AcceptorCount() {
+		v.cluster.StopAcceptor(index)
+	}
+	for index := range v.cluster.AcceptorCount() {
+		v.cluster.StartAcceptor(index)
+	}
+	c, _, primary, _ = v.startCopies()
+	stopProcess(t, primary)
+	c.requireValue("one", 0)
+}
