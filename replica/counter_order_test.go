@@ -2,11 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // writeOutOfOrder acknowledges two concurrent writes. It takes a snapshot of s when the second has ended there, and the
@@ -122,4 +125,27 @@ func TestCompleteCopyCanBePromotedAfterItsPowerLoss(t *testing.T) {
 	a.crashProcess()
 	requireError(t, b.getCopy().Promote(t.Context()), nil)
 	b.waitForTerm().requireBlock(0, 2)
+}
+
+// Bug 811. ApplyWrite cannot tell that another piece of the write will follow.
+func TestSnapshotBetweenPiecesOfWriteLosesNone(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	var restore func()
+	requireError(t, term.Write(t.Context(), term.session, Extent{Size: 2 * BlockSize}, func() error {
+		return errors.Join(a.buildWrite(0, 2)(), a.buildWrite(1, 2)())
+	}, func(ctx context.Context, session Session) error {
+		err := term.buildPeerWrite(0, 2)(ctx, session)
+		restore = b.takeSnapshot()
+		return errors.Join(err, term.buildPeerWrite(1, 2)(ctx, session))
+	}), nil)
+	a.crashProcess()
+	restore()
+	a.openCopy()
+	var failure error
+	if value, err := b.waitForTerm().readBlock(1); err == nil && value != 2 {
+		failure = errors.New("the restored copy has returned old data")
+	}
+	testenv.ExpectFailure(t, 811, failure)
 }

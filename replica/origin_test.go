@@ -1,11 +1,12 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,10 +102,9 @@ func TestTargetOfMoveWaitsForOtherCopy(t *testing.T) {
 	a, b := startStoppedPair(t, modeFiles)
 	a.moveDirectory()
 	requireError(t, a.openCopy().ConfirmMove(), nil)
-	b.openCopy()
-	b.interceptCalls(func(context.Context, request, func() error) error { return errUnreachable })
 	a.startRun()
-	time.Sleep(2 * a.hostConfig.PeerTimeout)
+	time.Sleep(2 * a.hostConfig.PeerTimeout) // The other copy is down.
+	b.openCopy()
 	a.requireUnconfirmed(b)
 	b.waitForCompleteTerm()
 	b.stopProcess()
@@ -121,6 +121,27 @@ func TestRestoredDirectoryConfirmsNoCopy(t *testing.T) {
 	a.restartCell()
 	a.openCopy()
 	b.requireUnconfirmed(a)
+}
+
+// Bug 277.
+func TestRestoredSoleCopyWaitsAfterCellRestart(t *testing.T) {
+	a, _ := startStoppedPair(t, modeFiles)
+	a.waitForTerm().requireWrite(0, 1)
+	a.moveDirectory()
+	a.restartCell()
+	var log testLog
+	a.hostConfig.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	a.startRun()
+	a.waitUntil("the copy has refused its grant, or won", func() bool { return log.hasRefused.Load() || a.getCopy().term.Load() != nil })
+	requireEqual(t, "the term", a.getCopy().term.Load(), nil)
+}
+
+// testLog records whether a message has errUnconfirmedCopy.
+type testLog struct{ hasRefused atomic.Bool }
+
+func (l *testLog) Write(message []byte) (int, error) {
+	l.hasRefused.CompareAndSwap(false, strings.Contains(string(message), errUnconfirmedCopy.Error()))
+	return len(message), nil
 }
 
 func TestMovedCopiesKeepWorking(t *testing.T) {
@@ -162,7 +183,7 @@ func TestMovedCopiesKeepWorking(t *testing.T) {
 }
 
 // startSourceOfSoleCopy returns a term of the source of a moved sole copy, whose target has acknowledged the value 2 in block 0.
-// The target is in b's place.
+// The target replaces b.
 func startSourceOfSoleCopy(t *testing.T) (term *testTerm, target *testServer) {
 	t.Helper()
 	a, b := startStoppedPair(t, modeFiles)

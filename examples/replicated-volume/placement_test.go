@@ -58,6 +58,14 @@ func TestInterruptedCreationIsRepeatedUnlessFileHasData(t *testing.T) {
 	runScript(t, f.directories[0], "grep -q one volumes/*used*/data")
 }
 
+// Bug 762. The first copy can win before the command has initialized the second.
+func TestInitializationKeepsCopyThatPrimaryHasFilled(t *testing.T) {
+	f := startTestFleet(t, 1)
+	c := f.createVolume(t, "volume", f.addresses...)
+	f.callForCreation(c.volume, "initialize-copy", f.addresses...)
+	c.requireValue("one", 0)
+}
+
 // Bug 850.
 func TestRemovalByOtherAddressKeepsCopy(t *testing.T) {
 	f := startTestFleet(t, 1)

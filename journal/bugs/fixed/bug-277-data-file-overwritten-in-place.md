@@ -22,3 +22,14 @@ Each copy keeps a write counter beside its data, and the primary sends its own w
 until it is resynchronized. The example's block checksums reveal another program's writes. Tests in `replica`: `TestRolledBackCopyYieldsToWitness` and `TestRolledBackSecondaryCannotWinDuringItsResynchronization`.
 
 The rollback of every reachable witness, as in the move above, is a documented limit, because no running node has a trace of the writes. Its marked test was removed.
+
+## The returning source of a move
+
+- **Found by:** a review of the known failures (a model), which reopened the case above. On real processes, the source and the other copy served old data, and overwrote the target.
+- **Cause:** The source and the target had one ID, so either could answer for the other (G4), and the target could write alone before any other copy had a trace of the move.
+- **Fix:** G7, and a history of terms with which a primary recognizes a copy whose writes it never had ([the decision](../../decisions/copied-directories.md)).
+  If all current copies are moved, their sources can still serve old data, but overwrite nothing: [bug 810](../open/bug-810-rollback-without-witness.md).
+- **Test:** `TestSourceOfMoveCannotConfirmOtherCopy`, `TestTargetOfMoveWaitsForOtherCopy`, `TestRestoredDirectoryConfirmsNoCopy`, `TestRestoredSoleCopyWaitsAfterCellRestart` and `TestReturningTargetKeepsItsWrites` in `replica`, each with a mutant.
+  `TestMovedCopiesKeepWorking` and `TestDocumentedMoveSurvivesRestartOfCell` show that a move still works.
+- **Cost:** A moved copy waits for another current copy, if it had one, and receives its marked regions again. If the cell has forgotten the generation, it needs `Copy.ConfirmMove`, which the example calls.
+  The state has up to 16 more tokens and a few IDs.

@@ -12,6 +12,11 @@ import (
 // Initialize makes the file a volume of size bytes, which are all zero. It can be repeated after an interruption, and
 // refuses a file with any other data.
 func (f *File) Initialize(size int64) error {
+	if size <= 0 || size%SectorSize != 0 {
+		return f.SetSize(size) // It names the error.
+	}
+	f.writeMutex.Lock() // A primary may already be filling the copy.
+	defer f.writeMutex.Unlock()
 	status, err := getFileStatus(int(f.data.Fd()), "")
 	if err != nil {
 		return err
@@ -26,10 +31,10 @@ func (f *File) Initialize(size int64) error {
 	f.integrityMutex.Lock()
 	f.size.Store(0)
 	f.integrityMutex.Unlock()
-	if err := f.data.Truncate(0); err != nil {
+	if err := errors.Join(f.data.Truncate(0), f.checksums.reset(bytes.NewReader(nil), size)); err != nil {
 		return err
 	}
-	return f.SetSize(size)
+	return f.storeSize(size)
 }
 
 // hasOnlyZeros reads the first size bytes, except for holes.

@@ -105,6 +105,8 @@ func (c *volumeCopy) openFiles() (err error) {
 	return nil
 }
 
+func (c *volumeCopy) isEmpty() bool { return c.local.GetStatus().Role == replica.RoleEmpty }
+
 func (c *volumeCopy) hasGeneration() bool {
 	_, err := c.local.GetGeneration(c.ctx)
 	return !errors.Is(err, replica.ErrNoGeneration)

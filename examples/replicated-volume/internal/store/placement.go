@@ -140,7 +140,7 @@ func (c *volumeCopy) updatePlacement(ctx context.Context, change func(rpc.Placem
 	defer c.placement.updateSlot.Release(1)
 	current := c.placement.get()
 	next := change(current)
-	isCorrection := next.Version == current.Version && !slices.Equal(next.Servers, current.Servers) && c.local.GetStatus().Role == replica.RoleEmpty
+	isCorrection := next.Version == current.Version && !slices.Equal(next.Servers, current.Servers) && c.isEmpty()
 	if !isNewer(next, current) && !isCorrection {
 		return current, nil
 	}

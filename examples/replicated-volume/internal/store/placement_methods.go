@@ -41,7 +41,7 @@ func (s *multiServer) routeToNewCopy(method copyMethod) rpc.Method {
 
 // serveOpen returns the copy's status. An empty copy first takes argument.Placement.
 func (c *volumeCopy) serveOpen(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
-	if c.local.GetStatus().Role == replica.RoleEmpty {
+	if c.isEmpty() {
 		if _, err := c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return argument.Placement }); err != nil {
 			return rpc.Message{}, err
 		}
@@ -49,19 +49,27 @@ func (c *volumeCopy) serveOpen(ctx context.Context, argument rpc.Message) (rpc.M
 	return c.serveStatus(ctx, argument)
 }
 
-// serveInitialize makes an empty copy one of the first copies of a new volume.
+// serveInitialize makes an empty copy one of the first copies of a new volume. Another first copy may be filling it
+// instead, because a copy that a restarted server has found competes as soon as it is initialized.
 func (c *volumeCopy) serveInitialize(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
 	if err := c.placement.updateSlot.Acquire(ctx, 1); err != nil {
 		return rpc.Message{}, err
 	}
 	defer c.placement.updateSlot.Release(1)
-	if servers := c.placement.get().Servers; c.local.GetStatus().Role != replica.RoleEmpty || !slices.Equal(servers, argument.Placement.Servers) {
-		return rpc.Message{}, fmt.Errorf("%w: the copy is not empty, or a concurrent command has placed it on %v", rpc.ErrInvalidRequest, servers)
+	if servers := c.placement.get().Servers; !slices.Equal(servers, argument.Placement.Servers) {
+		return rpc.Message{}, fmt.Errorf("%w: a concurrent command has placed the copy on %v", rpc.ErrInvalidRequest, servers)
 	}
-	if err := c.data.Initialize(argument.Size); err != nil {
-		return rpc.Message{}, err
+	if !c.isEmpty() {
+		return rpc.Message{}, nil
 	}
-	return rpc.Message{}, c.local.InitializeSet(argument.Members...)
+	err := c.data.Initialize(argument.Size)
+	if err == nil {
+		err = c.local.InitializeSet(argument.Members...)
+	}
+	if role := c.local.GetStatus().Role; role == replica.RoleRebuilding || role == replica.RoleSecondary {
+		return rpc.Message{}, nil
+	}
+	return rpc.Message{}, err
 }
 
 func (c *volumeCopy) serveStart(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
