@@ -11,12 +11,14 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-const counterFormat = 1
+// A counter file has a counterRecord in each of two blocks. The first gets every change, and the second only the synced ones.
+const (
+	uncheckedCounterFormat, counterFormat    = 1, 2
+	latestCounterOffset, syncedCounterOffset = 0, fileBlockSize
+)
 
 // position orders the writes of a volume. Sequence counts those of the term with Token from 1.
 type position struct {
@@ -46,6 +48,17 @@ type writeCounter struct {
 	// CheckpointCount is the number of checkpoints that this copy has applied. A resynchronization changes the data without a
 	// write, so the positions do not reveal a snapshot from before its end.
 	CheckpointCount uint64 `json:"-"`
+	// StateRevision is the last logRecord.Revision that this copy has stored. It reveals the rollback of the state file.
+	StateRevision uint64 `json:"-"`
+}
+
+// raiseTo raises each field that is lower than that of floor.
+func (c *writeCounter) raiseTo(floor writeCounter) {
+	c.Begun.raiseTo(floor.Begun)
+	c.Acknowledged.raiseTo(floor.Acknowledged)
+	c.PrimaryToken = max(c.PrimaryToken, floor.PrimaryToken)
+	c.CheckpointCount = max(c.CheckpointCount, floor.CheckpointCount)
+	c.StateRevision = max(c.StateRevision, floor.StateRevision)
 }
 
 // isBehind reports whether witness has a write that the copy with c must have begun, if that copy is current.
@@ -63,19 +76,36 @@ func (c writeCounter) getLastWrite() position {
 	return c.Begun
 }
 
-// counterRecord is the content of a counterFile, in little-endian byte order.
+// counterRecord is stored in little-endian byte order.
 type counterRecord struct {
 	Format uint64
 	Value  writeCounter
 }
 
-// counterFile is a writeCounter beside the data. It is never synced, so a power loss can lower it. The copy then
-// waits for a resynchronization by the witness, which is safe.
+// uncheckedCounterRecord is the whole file in uncheckedCounterFormat.
+type uncheckedCounterRecord struct {
+	Format                        uint64
+	Begun, Acknowledged           position
+	PrimaryToken, CheckpointCount uint64
+}
+
+// counterFloor is a value below which only a rollback takes a counterFile.
+type counterFloor struct {
+	Begun           position `json:"begun"`
+	CheckpointCount uint64   `json:"checkpoint_count"`
+}
+
+func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.CheckpointCount} }
+
+// counterFile is a writeCounter beside the data. A write does not sync it, so a power loss, a failure of the file system
+// or a damaged block can lower it. The copy then waits for a resynchronization by the witness, which is safe.
 type counterFile struct {
-	file *os.File
-	// mutex orders the writes of file. A reader of value does not wait for the disk.
+	file blockFile
+	// mutex orders the writes of the first block. A reader of value does not wait for the disk.
 	mutex sync.Mutex
 	value atomic.Pointer[writeCounter]
+	// floor belongs to syncFloor.
+	floor counterFloor
 }
 
 func openCounterFile(directory *os.File) (*counterFile, error) {
@@ -83,19 +113,46 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &counterFile{file: file}
-	var record counterRecord
-	f.value.Store(&record.Value)
-	switch err = binary.Read(file, binary.LittleEndian, &record); {
-	case record.Format > counterFormat:
-		err = fmt.Errorf("replica: %s has format %d, expected %d", file.Name(), record.Format, counterFormat)
-	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		err = f.raiseTo(writeCounter{}) // This allocates the block, which a full file system would refuse to a later write.
+	f := &counterFile{file: diskFile{file}}
+	diskFile{file}.disableReadahead()
+	value, err := loadCounter(f.file)
+	if err == nil { // This migrates or repairs the blocks, and allocates them, which a full file system would refuse to a later write.
+		err = errors.Join(f.writeRecord(latestCounterOffset, value), f.writeRecord(syncedCounterOffset, value))
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(fmt.Errorf("replica: load %s: %w", file.Name(), err), file.Close())
 	}
+	f.value.Store(&value)
 	return f, nil
+}
+
+// loadCounter ignores a damaged block. It fails if the disk has an error and neither block is intact, because the error may be transient.
+func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
+	var old uncheckedCounterRecord
+	data := make([]byte, binary.Size(old)+1)
+	size, readError := file.ReadAt(data, 0)
+	if size == binary.Size(old) && decodeFixedSize(data, &old) && old.Format == uncheckedCounterFormat {
+		return writeCounter{Begun: old.Begun, Acknowledged: old.Acknowledged, PrimaryToken: old.PrimaryToken, CheckpointCount: old.CheckpointCount}, nil
+	}
+	for _, offset := range []int64{latestCounterOffset, syncedCounterOffset} {
+		var record counterRecord
+		if !decodeFixedSize(readBlock(file, offset), &record) {
+			continue
+		}
+		if record.Format != counterFormat {
+			return value, fmt.Errorf("the format is %d, expected %d", record.Format, counterFormat)
+		}
+		value.raiseTo(record.Value)
+		readError = nil
+	}
+	if errors.Is(readError, io.EOF) {
+		return value, nil
+	}
+	return value, readError
+}
+
+func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
+	return writeBlock(f.file, offset, encodeFixedSize(counterRecord{counterFormat, value}))
 }
 
 func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
@@ -105,19 +162,23 @@ func (f *counterFile) raiseTo(floor writeCounter) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	value := f.getValue()
-	value.Begun.raiseTo(floor.Begun)
-	value.Acknowledged.raiseTo(floor.Acknowledged)
-	value.PrimaryToken = max(value.PrimaryToken, floor.PrimaryToken)
-	value.CheckpointCount = max(value.CheckpointCount, floor.CheckpointCount)
-	err := binary.Write(io.NewOffsetWriter(f.file, 0), binary.LittleEndian, counterRecord{counterFormat, value})
+	value.raiseTo(floor)
+	err := f.writeRecord(latestCounterOffset, value)
 	if err == nil {
 		f.value.Store(&value)
 	}
 	return err
 }
 
-// writeBack starts to send the file to the disk, without a cache flush, which the next fsync of any file there supplies.
-// A failure costs at most a full resynchronization after a power loss; see checkCounter.
-func (f *counterFile) writeBack() {
-	_ = unix.SyncFileRange(int(f.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+// syncFloor makes the current value durable in both blocks, unless it has the floor of the last call. Calls must not overlap.
+func (f *counterFile) syncFloor() (counterFloor, error) {
+	if value := f.getValue(); value.getFloor() != f.floor {
+		if err := errors.Join(f.writeRecord(syncedCounterOffset, value), f.file.syncData()); err != nil {
+			return counterFloor{}, err
+		}
+		f.floor = value.getFloor()
+	}
+	return f.floor, nil
 }
+
+func (f *counterFile) writeBack() { f.file.writeBack() }

@@ -52,7 +52,24 @@ func (d directory) readFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	diskFile{file}.disableReadahead()
+	return readIntactBlocks(file)
+}
+
+// readIntactBlocks returns zeros for an unreadable block, which the checksums then treat as a damaged one.
+func readIntactBlocks(file io.ReaderAt) (data []byte, err error) {
+	for hasSkippedBlock := false; ; {
+		block := make([]byte, fileBlockSize)
+		switch size, err := file.ReadAt(block, int64(len(data))); {
+		case errors.Is(err, io.EOF):
+			return append(data, block[:size]...), nil
+		case errors.Is(err, syscall.EIO) && !hasSkippedBlock: // A second one may have the other half of the latest slot.
+			hasSkippedBlock = true
+		case err != nil:
+			return nil, err
+		}
+		data = append(data, block...)
+	}
 }
 
 // loadValue decodes the file into the element of valuesByFormat for its format. It changes none if the file does not exist.
@@ -71,27 +88,25 @@ func (d directory) loadValue(name string, valuesByFormat map[int]any) error {
 	return nil
 }
 
-func (d directory) decodeFile(name string, data []byte, valuesByFormat map[int]any) (err error) {
-	var content versionedFile[json.RawMessage]
-	switch records := decodeSlots(data); {
-	case !hasSlots(data):
-		err = json.Unmarshal(data, &content)
-	case len(records) == 0:
-		err = errors.New("no record has a valid checksum")
-	case len(records) == 1 && records[0].Mode == syncNow:
-		content = records[0].versionedFile
-	default: // The later record may be in the page cache only, even after another sync if the first has failed.
-		content = records[0].versionedFile
-		err = d.replaceFile(name, content)
+func (d directory) decodeFile(name string, data []byte, valuesByFormat map[int]any) error {
+	records := decodeSlots(data)
+	needsReplacement := !isOneSyncedSlot(records)
+	if len(records) == 0 {
+		records = decodeEarlierFormats(data)
 	}
-	if err != nil {
-		return err
+	if len(records) == 0 {
+		return errors.New("no record has a valid checksum")
 	}
+	content := records[0].versionedFile
 	value, isKnown := valuesByFormat[content.Format]
 	if !isKnown {
 		return fmt.Errorf("the format is %d, expected one of %v", content.Format, slices.Sorted(maps.Keys(valuesByFormat)))
 	}
-	return json.Unmarshal(content.Value, value)
+	if err := json.Unmarshal(content.Value, value); err != nil || !needsReplacement {
+		return err
+	}
+	// This migrates or repairs the file. A later record may be in the page cache only, even after another sync if the first has failed.
+	return d.replaceFile(name, content)
 }
 
 func (d directory) replaceFile(name string, content versionedFile[json.RawMessage]) error {

@@ -30,7 +30,7 @@ type HostConfig struct {
 	Client *volease.Client
 	// StateFile is the path of the file in which all copies store their state, with one commit for concurrent changes.
 	// Its directory must exist. OpenCopy moves a copy's state there, and the copy then needs that file. If StateFile is
-	// empty, each copy stores its state in its own directory, with two fsync calls per change.
+	// empty, each copy stores its state in its own directory, with one sync per change and copy.
 	StateFile string
 	// Call passes message to Host.HandleCall on server, and returns the result. Both are opaque, and below 64 KiB.
 	// It must not cache results, and must return when ctx ends.
@@ -100,7 +100,17 @@ func openHost(config HostConfig, transport transport, checkpointInterval time.Du
 	h.logHandler = logging.NewHandler(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler())
 	h.logger = slog.New(h.logHandler)
 	h.ctx, h.stopPings = context.WithCancel(context.Background())
+	if h.log != nil {
+		context.AfterFunc(h.log.ctx, h.failCopies)
+	}
 	return h, nil
+}
+
+// failCopies follows the failure of the state file. An idle copy would otherwise count as current, although it can store no token.
+func (h *Host) failCopies() {
+	for _, c := range h.listCopies() {
+		go c.state.fail(context.Cause(h.log.ctx)) // An update in progress may wait for the copy's own disk.
+	}
 }
 
 // Close closes the copies that are still open, and unlocks the state file. No call of Run or Promote may be in progress.
@@ -114,7 +124,7 @@ func (h *Host) Close() (err error) {
 	h.pings.Wait()
 	h.logHandler.Close()
 	if h.log != nil {
-		err = errors.Join(err, h.log.database.Close())
+		err = errors.Join(err, h.log.close())
 	}
 	return err
 }
@@ -124,6 +134,9 @@ func (h *Host) addCopy(c *Copy) error {
 	defer h.mutex.Unlock()
 	if other := h.copies[c.volume]; other != nil {
 		return fmt.Errorf("replica: the host already has a copy of %s, in %s", c.volume, other.directory.path)
+	}
+	if h.log != nil && h.log.ctx.Err() != nil {
+		return context.Cause(h.log.ctx)
 	}
 	h.copies[c.volume] = c
 	return nil

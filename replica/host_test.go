@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/bbolt"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -203,11 +202,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 	requireError(t, err, nil)
 	_, err = openStateLog(path)
 	requireErrorText(t, err, path)
-	getTransactionID := func() (id int) {
-		requireError(t, log.database.View(func(transaction *bbolt.Tx) error { id = transaction.ID(); return nil }), nil)
-		return id
-	}
-	firstID := getTransactionID()
+	firstSequence := log.file.header.Sequence
 	var writers errgroup.Group
 	log.commitMutex.Lock() // A commit is in progress.
 	for index := range valueCount {
@@ -220,13 +215,13 @@ func TestStateLogSharesCommits(t *testing.T) {
 	})
 	log.commitMutex.Unlock()
 	requireError(t, writers.Wait(), nil)
-	requireEqual(t, "the number of commits", getTransactionID()-firstID, 1)
-	requireError(t, log.database.Close(), nil)
+	requireEqual(t, "the number of commits", log.file.header.Sequence-firstSequence, 1)
+	requireError(t, log.close(), nil)
 	requireErrorText(t, log.storeValue("0", 1, commitAtOnce), path)
 
 	log, err = openStateLog(path)
 	requireError(t, err, nil)
-	defer log.database.Close()
+	defer log.close()
 	for index := range valueCount {
 		value := -1
 		requireError(t, log.loadValue(fmt.Sprint(index), &value), nil)

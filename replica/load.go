@@ -4,9 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"reflect"
-	"sync"
 	"syscall"
 )
 
@@ -19,28 +18,24 @@ const (
 	counterFileName              = "counter"
 )
 
+const lostStateHint = "if the original state file is lost, delete " + stateFileName + " to make the copy empty"
+
 // stateFileContent has only the ID if IsInLog is set. The ID stays in the directory so that an emptied one gets another.
 type stateFileContent struct {
 	state
 	IsInLog bool `json:"is_in_log,omitzero"`
 }
 
-// logRecord is a copy's state in a stateLog, with its write counter at that time.
+// logRecord is a copy's state in a stateLog. The record and the write counter each reveal a rollback of the other.
 type logRecord struct {
 	state
-	Begun           position `json:"begun"`
-	CheckpointCount uint64   `json:"checkpoint_count"`
-	BootID          string   `json:"boot_id"`
+	// Revision counts the records of the copy.
+	Revision     uint64       `json:"revision"`
+	CounterFloor counterFloor `json:"counter_floor"`
 }
 
 func formatStateKey(id CopyID) string { return "state/" + string(id) }
 func formatTokenKey(id CopyID) string { return "token/" + string(id) }
-
-// getBootID returns an empty string if the kernel provides no ID.
-var getBootID = sync.OnceValue(func() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-})
 
 // loadDirectory locks the directory, and sets the fields of c that come from the disk.
 func (c *Copy) loadDirectory() (err error) {
@@ -98,7 +93,9 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 	if content.IsInLog {
 		return fmt.Errorf("replica: the state of %s is in a host's state file; open it with that HostConfig.StateFile", c.directory.path)
 	}
-	c.fence = newFence(token, func(token uint64) error { return c.directory.storeValue(fenceFileName, fenceFormat, token, syncNow) })
+	if err := c.openFence(token, func(token uint64) error { return c.directory.storeValue(fenceFileName, fenceFormat, token, syncNow) }); err != nil {
+		return err
+	}
 	c.state.store = func(s state, mode syncMode) error { return c.directory.storeValue(stateFileName, stateFormat, s, mode) }
 	c.state.canDeferSync = true
 	if !isStored {
@@ -106,18 +103,12 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 			return err
 		}
 	}
-	return c.checkCounter(content.state, writeCounter{})
+	return c.checkCounter(content.state, counterFloor{})
 }
 
 func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) error {
 	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token, commitAfterBurst) }
-	c.state.store = func(s state, _ syncMode) error {
-		counter, u := c.counter.getValue(), commitAtOnce
-		if previous := c.state.getSnapshot(); previous != nil && !reflect.DeepEqual(previous.replicaSet, s.replicaSet) {
-			u = commitAfterBurst
-		}
-		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: counter.Begun, CheckpointCount: counter.CheckpointCount, BootID: getBootID()}, u)
-	}
+	c.state.store = func(s state, _ syncMode) error { return c.storeLogRecord(log, s) }
 	if !content.IsInLog { // The files stay authoritative until the last step.
 		if err := errors.Join(storeToken(token), c.state.store(content.state, syncNow)); err != nil {
 			return err
@@ -127,23 +118,51 @@ func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) err
 		}
 	}
 	var record logRecord
-	if err := errors.Join(log.loadValue(formatStateKey(c.id), &record), log.loadValue(formatTokenKey(c.id), &token)); err != nil {
+	switch err := errors.Join(log.loadValue(formatStateKey(c.id), &record), log.loadValue(formatTokenKey(c.id), &token)); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("replica: load the state of %s from %s: %w", c.directory.path, log.path, err)
+	case err != nil || record.ID != c.id:
+		return fmt.Errorf("replica: StateFile %s does not have the state of %s; %s", log.path, c.directory.path, lostStateHint)
+	case record.Revision < c.counter.getValue().StateRevision:
+		return fmt.Errorf("replica: StateFile %s is rolled back: it has revision %d of the state of %s, expected at least %d; %s",
+			log.path, record.Revision, c.directory.path, c.counter.getValue().StateRevision, lostStateHint)
 	}
-	if record.ID != c.id {
-		return fmt.Errorf("replica: StateFile %s does not have the state of %s; if the original state file is lost, delete %s to make the copy empty",
-			log.path, c.directory.path, stateFileName)
+	if err := errors.Join(c.counter.raiseTo(writeCounter{StateRevision: record.Revision}), c.openFence(token, storeToken)); err != nil {
+		return err
 	}
+	return c.checkCounter(record.state, record.CounterFloor)
+}
+
+// storeLogRecord syncs the write counter first, because any failure of its file system could otherwise pass for a rollback.
+func (c *Copy) storeLogRecord(log *stateLog, s state) error {
+	floor, err := c.counter.syncFloor()
+	if err != nil {
+		return err
+	}
+	u := commitAtOnce
+	if previous := c.state.getSnapshot(); previous != nil && !reflect.DeepEqual(previous.replicaSet, s.replicaSet) {
+		u = commitAfterBurst
+	}
+	record := logRecord{state: s, Revision: c.counter.getValue().StateRevision + 1, CounterFloor: floor}
+	if err := log.storeValue(formatStateKey(c.id), record, u); err != nil {
+		return err
+	}
+	return c.counter.raiseTo(writeCounter{StateRevision: record.Revision})
+}
+
+// openFence raises token to that of the last write, which is higher only if the stored token was lost or rolled back.
+func (c *Copy) openFence(token uint64, storeToken func(uint64) error) error {
 	c.fence = newFence(token, storeToken)
-	if record.BootID == "" || record.BootID != getBootID() { // A power loss may have lowered the counter.
-		return c.checkCounter(record.state, writeCounter{})
+	if writeToken := c.counter.getValue().Begun.Token; writeToken > token {
+		c.fence.token.Store(writeToken)
+		return storeToken(writeToken)
 	}
-	return c.checkCounter(record.state, writeCounter{Begun: record.Begun, CheckpointCount: record.CheckpointCount})
+	return nil
 }
 
 // checkCounter makes loaded the state, except for what is newer than the write counter, and so may be newer than the data.
 // The counter is known to have reached floor.
-func (c *Copy) checkCounter(loaded state, floor writeCounter) error {
+func (c *Copy) checkCounter(loaded state, floor counterFloor) error {
 	c.state.snapshot.Store(&stateSnapshot{state: loaded})
 	counter := c.counter.getValue()
 	c.servedBlocks.resetBase(loaded.Generation, counter.Acknowledged)

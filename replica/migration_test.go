@@ -2,10 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -102,4 +108,88 @@ func TestUpgradedCopyServesPrimaryOfLastRelease(t *testing.T) {
 	requireEqual(t, "the generation", stored, generation)
 	a.openCopy()
 	b.waitForCompleteTerm()
+}
+
+// loadSoleCopyOfRelease gives a the files of a host of d0ca6e42, and b the directory of a copy without a state file. Both
+// have got a write to region 0, and then a alone one to region 2.
+func loadSoleCopyOfRelease(t *testing.T) (a, b *testServer) {
+	t.Helper()
+	v := newTestVolume(t, modeLog, 4*time.Second)
+	a, b = v.servers[0], v.servers[1]
+	b.mode = modeFiles
+	for s, name := range map[*testServer]string{a: "sole", b: "secondary"} {
+		requireError(t, os.CopyFS(s.directory, os.DirFS(filepath.Join("testdata", "d0ca6e42", name))), nil)
+		requireError(t, os.Remove(filepath.Join(s.directory, volumeFileName)), nil) // It names a volume of another cluster.
+	}
+	requireError(t, os.WriteFile(a.hostConfig.StateFile, readTestFile(t, releaseStateFile), 0o600), nil)
+	setMembers(a, b)
+	return a, b
+}
+
+const releaseStateFile = "testdata/d0ca6e42/state.db"
+
+func TestStateFileOfReleaseMigrates(t *testing.T) {
+	const token = 1799575989086410
+	a, b := loadSoleCopyOfRelease(t)
+	for range 2 {
+		for s, sequence := range map[*testServer]uint64{a: 2, b: 1} {
+			c := s.openCopy()
+			requireEqual(t, "the token", c.fence.Token(), token)
+			requireEqual(t, "the generation", c.GetStatus().Generation, volease.Generation{Token: token, Sequence: sequence})
+			requireEqual(t, "the last write", c.counter.getValue().Begun, position{token, sequence})
+			s.stopProcess()
+		}
+	}
+	b.openCopy()
+	a.waitForCompleteTerm()
+	requireEqual(t, "the copied blocks", a.copiedBlocks.Load(), 0b110011)
+	a.stopProcess()
+	_, err := bbolt.Open(a.hostConfig.StateFile, 0o600, nil) // A downgrade begins with this call.
+	requireError(t, err, bolterrors.ErrInvalid)
+}
+
+func TestLargeBoltFileMigrates(t *testing.T) {
+	t.Parallel()
+	path, expected := filepath.Join(t.TempDir(), "state"), logValues{}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
+	requireError(t, err, nil)
+	for round := range 3 {
+		requireError(t, database.Update(func(transaction *bbolt.Tx) error {
+			bucket, err := transaction.CreateBucketIfNotExists([]byte(boltBucketName))
+			for index := 0; index < 2000 && err == nil; index += 1 + round {
+				key := fmt.Sprint("state/", index)
+				expected[key] = bytes.Repeat([]byte{byte(round)}, 1+index*index%6000)
+				err = bucket.Put([]byte(key), expected[key])
+			}
+			return err
+		}), nil)
+	}
+	requireError(t, database.Close(), nil)
+	log, err := openStateLog(path)
+	requireError(t, err, nil)
+	requireEqual(t, "the equality of the values", reflect.DeepEqual(log.values, expected), true)
+	requireError(t, log.close(), nil)
+}
+
+// Bug 700. The records of that format have no checksums, so a flipped bit must only cause no panic.
+func TestDamagedBoltFileGivesNoEarlierCommit(t *testing.T) {
+	t.Parallel()
+	data := readTestFile(t, releaseStateFile)
+	expected, err := decodeBoltFile(data)
+	requireError(t, err, nil)
+	for d := range listDamages(data, kindZero, kindTruncation) {
+		values, err := decodeBoltFile(d.applyTo(data))
+		for key, value := range values {
+			if err == nil && json.Valid(value) && !bytes.Equal(value, expected[key]) {
+				t.Fatalf("%s gives %s for %q, expected %s", d, value, key, expected[key])
+			}
+		}
+	}
+	for bit := range 8 * len(data) {
+		if bit/8%fileBlockSize < 128 {
+			data[bit/8] ^= 1 << (bit % 8)
+			_, _ = decodeBoltFile(data)
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
 }

@@ -15,13 +15,14 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// A stored file has two slots of equal size. One has a record, and the other is blank, so the file is one JSON document.
-// An update writes the blank slot, syncs the file, and then blanks the other. That takes one sync, and no change of the file
-// system's journal. A torn write leaves the previous record. A damaged record leaves none, so it causes no silent rollback.
+// A stored file has two slots of equal size. One has a record in each of its halves, and the other is blank. An update writes
+// the blank slot, syncs the file, and then blanks the other. That takes one sync, and no change of the file system's journal.
+// A torn write leaves the previous record. So can a power loss just after the sync, and the second half then keeps a damaged
+// sector from passing for a torn write.
 const (
 	slotCount = 2
-	// slotAlignment keeps the slots in separate disk blocks.
-	slotAlignment = 4096
+	// slotAlignment keeps the halves in separate disk blocks.
+	slotAlignment = instanceCount * fileBlockSize
 )
 
 // syncMode tells whether a value must be durable when its update returns.
@@ -38,19 +39,31 @@ type slotRecord struct {
 	// Sequence tells which record is later, if an update was interrupted before it blanked the other.
 	Sequence uint64   `json:"sequence"`
 	Mode     syncMode `json:"mode,omitzero"`
-	Checksum uint32   `json:"checksum"`
+	// Checksum covers the size of the file, to reveal a truncation.
+	Checksum *uint32 `json:"crc32c,omitzero"`
+	// SingleChecksum replaces Checksum in a file of d0ca6e42, which has one record in the whole slot.
+	SingleChecksum *uint32 `json:"checksum,omitzero"`
 	// slotIndex is set by decodeSlots.
 	slotIndex int
 }
 
-func (r slotRecord) computeChecksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %s", r.Format, r.Sequence, r.Mode, r.Value))
+func (r slotRecord) formatContent() []byte {
+	return fmt.Appendf(nil, "%d %d %d %s", r.Format, r.Sequence, r.Mode, r.Value)
 }
 
-func encodeRecord(content versionedFile[json.RawMessage], sequence uint64, mode syncMode) ([]byte, error) {
-	r := slotRecord{versionedFile: content, Sequence: sequence, Mode: mode}
-	r.Checksum = r.computeChecksum()
-	return json.Marshal(r)
+func (r slotRecord) computeChecksum(fileSize int) uint32 {
+	return crc32.Checksum(fmt.Appendf(r.formatContent(), " %d", fileSize), checksumTable)
+}
+
+// encodeSlot returns errNoBlankSlot if r does not fit into a file of fileSize bytes.
+func encodeSlot(r slotRecord, fileSize int) ([]byte, error) {
+	r.Checksum = new(r.computeChecksum(fileSize))
+	record, err := json.Marshal(r)
+	size := fileSize / slotCount / instanceCount
+	if err != nil || len(record) >= size {
+		return nil, cmp.Or(err, errNoBlankSlot)
+	}
+	return bytes.Repeat(padRecord(record, size), instanceCount), nil
 }
 
 // padRecord appends blanks up to size, which must exceed the length of record.
@@ -60,23 +73,46 @@ func padRecord(record []byte, size int) []byte {
 
 // encodeSlots returns a new file with content, and with room for its growth.
 func encodeSlots(content versionedFile[json.RawMessage]) ([]byte, error) {
-	record, err := encodeRecord(content, 0, syncNow)
-	return padRecord(record, slotCount*slotAlignment*(1+2*len(record)/slotAlignment)), err
+	size := slotCount * slotAlignment * (1 + 2*len(content.Value)/fileBlockSize)
+	slot, err := encodeSlot(slotRecord{versionedFile: content}, size)
+	return padRecord(slot, size), err
 }
 
-// hasSlots is false for a file of 4ef5e91, which is a versionedFile without blanks.
-func hasSlots(data []byte) bool { return len(data) > 0 && len(data)%(slotCount*slotAlignment) == 0 }
+// decodeSlots returns the intact records in data, the latest first. A slot can contribute one for each half.
+func decodeSlots(data []byte) []slotRecord {
+	return decodeParts(data, slotCount*instanceCount, func(r slotRecord) bool {
+		return r.Checksum != nil && *r.Checksum == r.computeChecksum(len(data))
+	})
+}
 
-// decodeSlots returns the intact records in data, the latest first.
-func decodeSlots(data []byte) (records []slotRecord) {
-	for index := 0; index < slotCount && hasSlots(data); index++ {
-		r, size := slotRecord{slotIndex: index}, len(data)/slotCount
-		if json.Unmarshal(bytes.TrimSpace(data[index*size:][:size]), &r) == nil && r.Checksum == r.computeChecksum() {
+func decodeParts(data []byte, partCount int, isIntact func(slotRecord) bool) (records []slotRecord) {
+	for index := range partCount {
+		r, size := slotRecord{slotIndex: index * slotCount / partCount}, len(data)/partCount
+		if json.Unmarshal(bytes.TrimSpace(data[index*size:][:size]), &r) == nil && isIntact(r) {
 			records = append(records, r)
 		}
 	}
 	slices.SortFunc(records, func(a, b slotRecord) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	return records
+}
+
+// decodeEarlierFormats returns the intact records of a file of d0ca6e42, or the content of one of 4ef5e91, which has no checksum.
+func decodeEarlierFormats(data []byte) []slotRecord {
+	if len(data) < fileBlockSize {
+		return decodeParts(data, 1, func(r slotRecord) bool { return r.Checksum == nil && r.SingleChecksum == nil })
+	}
+	if len(data)%slotAlignment != 0 || bytes.IndexByte(data, 0) >= 0 { // No torn write leaves zeros.
+		return nil
+	}
+	return decodeParts(data, slotCount, func(r slotRecord) bool {
+		return r.SingleChecksum != nil && *r.SingleChecksum == crc32.ChecksumIEEE(r.formatContent())
+	})
+}
+
+// isOneSyncedSlot is false after a failed sync, when either slot may be the only durable one, and after damage.
+func isOneSyncedSlot(records []slotRecord) bool {
+	return len(records) == instanceCount && records[0].Mode == syncNow &&
+		records[0].slotIndex == records[1].slotIndex && records[0].Sequence == records[1].Sequence
 }
 
 // errNoBlankSlot means that overwriteSlot has changed nothing, and the file must be replaced.
@@ -94,15 +130,15 @@ func overwriteSlot(file *os.File, content versionedFile[json.RawMessage], mode s
 	}
 	records, size := decodeSlots(data), len(data)/slotCount
 	records = slices.DeleteFunc(records, func(r slotRecord) bool { return r.Mode == syncLater })
-	if len(records) != 1 { // After a failed sync, either record may be the only durable one.
+	if !isOneSyncedSlot(records) {
 		return errNoBlankSlot
 	}
 	previous := records[0]
-	record, err := encodeRecord(content, previous.Sequence+1, mode)
-	if err != nil || len(record) >= size {
-		return errNoBlankSlot
+	slot, err := encodeSlot(slotRecord{versionedFile: content, Sequence: previous.Sequence + 1, Mode: mode}, len(data))
+	if err != nil {
+		return err
 	}
-	if _, err := file.WriteAt(padRecord(record, size), int64((1-previous.slotIndex)*size)); err != nil || mode == syncLater {
+	if _, err := file.WriteAt(slot, int64((1-previous.slotIndex)*size)); err != nil || mode == syncLater {
 		return err
 	}
 	if err := atomicfile.SyncData(file); err != nil {

@@ -55,19 +55,19 @@ func TestTornUpdateLeavesPreviousOrNewValue(t *testing.T) {
 	f := newTestFile(t)
 	values := []string{strings.Repeat("a", 1200), strings.Repeat("b", 1200), strings.Repeat("c", 1200)}
 	first, second, third := f.storeValue(values[0]), f.storeValue(values[1]), f.storeValue(values[2])
-	const sectorCount, allSectors = 3, 0b111
+	const sectorCount, halfMask, allSectors = 3, 0b111, 0b111_111
 	for _, overwritten := range [][]byte{first, second} {
 		for writtenSectors := range allSectors + 1 {
 			data := slices.Concat(overwritten[:slotAlignment], second[slotAlignment:])
-			for sector := range sectorCount {
-				if writtenSectors&(1<<sector) != 0 {
-					copy(data[sector*sectorSize:], third[sector*sectorSize:][:sectorSize])
+			for sector := range instanceCount * sectorCount {
+				if offset := sector/sectorCount*fileBlockSize + sector%sectorCount*sectorSize; writtenSectors&(1<<sector) != 0 {
+					copy(data[offset:], third[offset:][:sectorSize])
 				}
 			}
 			value, err := f.loadBytes(data)
 			requireError(t, err, nil)
-			requireEqual(t, "the value", value, map[bool]string{false: values[1], true: values[2]}[writtenSectors == allSectors])
-			requireEqual(t, "the number of records after the load", len(decodeSlots(f.readBytes())), 1)
+			requireEqual(t, "the value", value, map[bool]string{false: values[1], true: values[2]}[writtenSectors&halfMask == halfMask || writtenSectors>>sectorCount == halfMask])
+			requireEqual(t, "the number of records after the load", len(decodeSlots(f.readBytes())), instanceCount)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func TestDamagedRecordCausesNoRollback(t *testing.T) {
 	f := newTestFile(t)
 	f.storeValue("old")
 	data := f.storeValue("new")
-	for _, damaged := range [][]byte{bytes.Replace(data, []byte("new"), []byte("now"), 1), data[:len(data)/2], make([]byte, len(data))} {
+	for _, damaged := range [][]byte{bytes.ReplaceAll(data, []byte("new"), []byte("now")), data[:len(data)/2], make([]byte, len(data))} {
 		_, err := f.loadBytes(damaged)
 		requireErrorText(t, err, f.path)
 	}
@@ -89,7 +89,7 @@ func TestValueWithDeferredSyncKeepsPreviousRecord(t *testing.T) {
 		requireError(t, f.directory.storeValue("value", 1, value, syncLater), nil)
 	}
 	data := f.readBytes()
-	for expected, stored := range map[string][]byte{"second": data, "old": bytes.Replace(data, []byte("second"), []byte("      "), 1)} {
+	for expected, stored := range map[string][]byte{"second": data, "old": bytes.ReplaceAll(data, []byte("second"), []byte("      "))} {
 		value, err := f.loadBytes(stored)
 		requireError(t, err, nil)
 		requireEqual(t, "the value", value, expected)

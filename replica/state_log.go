@@ -1,14 +1,13 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"path/filepath"
+	"io/fs"
+	"os"
 	"sync"
 	"time"
-
-	"go.etcd.io/bbolt"
 
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
@@ -28,28 +27,25 @@ const (
 	commitAfterBurst
 )
 
-// logLockTimeout is how long a restarted process waits for the file's lock, which can outlast the exit of a killed process.
-const logLockTimeout = 5 * time.Second
-
-// logBucket names the format of its values.
-var logBucket = []byte("copies-1")
-
-// stateLog stores the states and tokens of a Host's copies. Concurrent updates share one transaction.
+// stateLog stores the states and tokens of a Host's copies. Concurrent updates share one commit.
 type stateLog struct {
-	path     string
-	database *bbolt.DB
+	path       string
+	lockedFile *os.File
+	// ctx ends for good with a failed write, after which the page cache may differ from the disk. Its cause is the error.
+	ctx  context.Context
+	fail context.CancelCauseFunc
 	// batchMutex guards batch, which collects the values for the next commit.
 	batchMutex sync.Mutex
 	batch      *logBatch
-	// commitMutex is held during each commit, and guards the remaining fields.
+	// commitMutex is held during each commit, and guards file.
 	commitMutex sync.Mutex
-	// err is set for good by a failed commit, after which the page cache may differ from the disk.
-	err error
+	file        *logFile
+	// values has the committed values. A change holds both mutexes.
+	values logValues
 }
 
 type logBatch struct {
-	// values has nil for a key to delete.
-	values map[string][]byte
+	values logValues
 	// burstEndTime is burstGap after the last value with commitAfterBurst, or zero without one.
 	burstEndTime time.Time
 	// done is closed once err has the result of the commit. A mutex would wake hundreds of writers one after another.
@@ -57,30 +53,32 @@ type logBatch struct {
 	err  error
 }
 
-func openStateLog(path string) (*stateLog, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: logLockTimeout, NoFreelistSync: true})
-	if err != nil {
-		return nil, fmt.Errorf("replica: open StateFile %s, which no other process may be using: %w", path, err)
+func openStateLog(path string) (_ *stateLog, err error) {
+	l := &stateLog{path: path}
+	if l.lockedFile, l.file, l.values, err = openLogFile(path); err != nil {
+		return nil, fmt.Errorf("replica: open StateFile %s: %w", path, err)
 	}
-	// The commit also syncs whatever a killed process has left in the page cache.
-	err = database.Update(func(transaction *bbolt.Tx) error {
-		_, err := transaction.CreateBucketIfNotExists(logBucket)
-		return err
-	})
-	if err := errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
-		return nil, errors.Join(fmt.Errorf("replica: write StateFile %s: %w", path, err), database.Close())
-	}
-	return &stateLog{path: path, database: database}, nil
+	l.ctx, l.fail = context.WithCancelCause(context.Background())
+	return l, nil
 }
 
-// loadValue leaves value unchanged if key does not exist.
+// close waits for the commit in progress, and makes later ones fail.
+func (l *stateLog) close() error {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	l.recordFailure(fs.ErrClosed)
+	return atomicfile.UnlockAndClose(l.lockedFile)
+}
+
+// loadValue returns fs.ErrNotExist if key does not exist.
 func (l *stateLog) loadValue(key string, value any) error {
-	return l.database.View(func(transaction *bbolt.Tx) error {
-		if data := transaction.Bucket(logBucket).Get([]byte(key)); data != nil {
-			return json.Unmarshal(data, value)
-		}
-		return nil
-	})
+	l.batchMutex.Lock()
+	data, exists := l.values[key]
+	l.batchMutex.Unlock()
+	if !exists {
+		return fs.ErrNotExist
+	}
+	return json.Unmarshal(data, value)
 }
 
 func (l *stateLog) storeValue(key string, value any, u urgency) error {
@@ -95,7 +93,7 @@ func (l *stateLog) storeValue(key string, value any, u urgency) error {
 func (l *stateLog) writeKeys(data []byte, u urgency, keys ...string) error {
 	l.batchMutex.Lock()
 	if l.batch == nil {
-		l.batch = &logBatch{values: map[string][]byte{}, done: make(chan struct{})}
+		l.batch = &logBatch{values: logValues{}, done: make(chan struct{})}
 		go l.commitBatch()
 	}
 	batch := l.batch
@@ -110,13 +108,16 @@ func (l *stateLog) writeKeys(data []byte, u urgency, keys ...string) error {
 	return batch.err
 }
 
-// commitBatch lets l.batch grow until the previous commit has ended. bbolt's own Batch closes one after a fixed delay.
+// commitBatch lets l.batch grow until the previous commit has ended.
 func (l *stateLog) commitBatch() {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	batch := l.takeBatchAfterBurst()
 	batch.err = l.commitValues(batch.values)
 	close(batch.done)
+	if batch.err == nil && l.file.needsSnapshot() {
+		l.recordFailure(l.file.writeSnapshot(l.values))
+	}
 }
 
 func (l *stateLog) takeBatchAfterBurst() *logBatch {
@@ -135,23 +136,34 @@ func (l *stateLog) takeBatchAfterBurst() *logBatch {
 	}
 }
 
-func (l *stateLog) commitValues(values map[string][]byte) error {
-	if l.err != nil {
-		return l.err
+func (l *stateLog) commitValues(changes logValues) error {
+	if l.ctx.Err() == nil {
+		l.recordFailure(l.file.appendCommit(changes))
 	}
-	err := l.database.Update(func(transaction *bbolt.Tx) (err error) {
-		bucket := transaction.Bucket(logBucket)
-		for key, data := range values {
-			if data == nil {
-				err = errors.Join(err, bucket.Delete([]byte(key)))
-			} else {
-				err = errors.Join(err, bucket.Put([]byte(key), data))
-			}
-		}
-		return err
-	})
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	l.batchMutex.Lock()
+	defer l.batchMutex.Unlock()
+	l.values.applyChanges(changes)
+	return nil
+}
+
+// recordFailure does nothing if err is nil.
+func (l *stateLog) recordFailure(err error) {
 	if err != nil {
-		l.err = fmt.Errorf("replica: write StateFile %s: %w", l.path, err)
+		l.fail(fmt.Errorf("replica: write StateFile %s: %w", l.path, err))
 	}
-	return l.err
+}
+
+// fail has the effect of a failed update.
+func (d *durableState) fail(err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if previous := d.getSnapshot(); previous.err == nil {
+		d.snapshot.Store(&stateSnapshot{state: previous.state, err: err})
+		if d.onCandidacyChange != nil {
+			d.onCandidacyChange()
+		}
+	}
 }

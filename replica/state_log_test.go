@@ -14,8 +14,8 @@ func TestStateLogWaitsForLockOfExitingProcess(t *testing.T) {
 	first, err := openStateLog(path)
 	requireError(t, err, nil)
 	closeResult := make(chan error, 1)
-	time.AfterFunc(100*time.Millisecond, func() { closeResult <- first.database.Close() })
+	time.AfterFunc(100*time.Millisecond, func() { closeResult <- first.close() })
 	second, err := openStateLog(path)
 	requireError(t, errors.Join(err, <-closeResult), nil)
-	requireError(t, second.database.Close(), nil)
+	requireError(t, second.close(), nil)
 }
