@@ -113,6 +113,15 @@ func TestCurrentCopyTakesOverAfterItsPowerLoss(t *testing.T) {
 	a.waitForTerm().requireBlock(0, 3)
 }
 
+// Bug 710. A third copy can know a later acknowledgment than the primary that has resynchronized the first.
+func TestLaterTermEndsComparisonOfAcknowledgments(t *testing.T) {
+	own := writeCounter{Begun: position{1, 6}, Acknowledged: position{1, 4}, PrimaryToken: 1}
+	witness := writeCounter{Begun: position{1, 6}, Acknowledged: position{1, 5}}
+	requireEqual(t, "isBehind before the resynchronization", own.isBehind(witness), true)
+	own.Begun = position{Token: 2}
+	requireEqual(t, "isBehind after the resynchronization", own.isBehind(witness), false)
+}
+
 // Bug 761.
 func TestCompleteCopyCanBePromotedAfterItsPowerLoss(t *testing.T) {
 	a, b := createPair(t, modeFiles)

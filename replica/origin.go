@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/support/statefile"
@@ -45,7 +46,12 @@ func (s state) mayBeOutdated() bool { return s.isCopied() && !s.IsMoved }
 
 // checkOrigin gives a copied directory a new ID, so that its source cannot answer for it.
 func (c *Copy) checkOrigin() error {
-	birthID, err := statefile.ReadBirthID(c.counter.file)
+	file, err := c.OpenFile(counterFileName, os.O_RDONLY)
+	if err != nil {
+		return fmt.Errorf("replica: %w", err)
+	}
+	defer file.Close()
+	birthID, err := statefile.ReadBirthID(file)
 	if err != nil {
 		return fmt.Errorf("replica: %w", err)
 	}
