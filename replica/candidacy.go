@@ -100,17 +100,20 @@ func (c *Copy) askMembers(ctx context.Context, stored state) (volease.Generation
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	servers, answers := c.state.getSnapshot().Servers, map[CopyID]replicaSet{}
-	reports, getCallError := c.collectReports(ctx, servers)
+	reports, getCallError := c.collectReports(ctx, servers, stored.Anonymous.countFirstCopies())
 	stored.addAnswer(answers, stored.replicaSet)
-	for answerCount := 0; ; {
-		generation, err := stored.evaluateAnswers(c.ID(), answers, answerCount == len(servers))
+	for silentPeers := slices.Clone(c.getPeers()); ; {
+		generation, err := stored.evaluateAnswers(c.ID(), answers)
+		if err == nil && generation == stored.Generation {
+			err = c.checkFirstCopies(stored.replicaSet, answers, silentPeers)
+		}
 		if err == nil {
 			return generation, nil
 		}
 		select {
 		case r := <-reports:
 			if r.addAnswer(answers, stored.replicaSet); !r.mayBeOutdated() {
-				answerCount++
+				silentPeers = slices.DeleteFunc(silentPeers, func(server string) bool { return server == r.server })
 			}
 		case <-ctx.Done():
 			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err, "call_error", getCallError())
@@ -120,14 +123,15 @@ func (c *Copy) askMembers(ctx context.Context, stored state) (volease.Generation
 }
 
 // collectReports asks each of servers until it has sent one report to the channel, or ctx ends. The function returns the last failure.
-func (c *Copy) collectReports(ctx context.Context, servers []string) (<-chan report, func() error) {
+func (c *Copy) collectReports(ctx context.Context, servers []string, firstCopyCount int) (<-chan report, func() error) {
 	reports := make(chan report, len(servers))
 	var callError atomic.Pointer[error]
 	callError.Store(new(error))
 	for _, server := range servers {
 		go func() {
 			for ; ctx.Err() == nil; sleep(ctx, c.host.getRetryInterval()) {
-				if r, err := c.getReport(ctx, server); err == nil && !r.IsChanging {
+				if r, err := c.getReport(ctx, server, firstCopyCount); err == nil && !r.IsChanging {
+					r.server = server
 					reports <- r
 					return
 				} else if err != nil && ctx.Err() == nil {
@@ -139,8 +143,8 @@ func (c *Copy) collectReports(ctx context.Context, servers []string) (<-chan rep
 	return reports, func() error { return *callError.Load() }
 }
 
-func (c *Copy) getReport(ctx context.Context, server string) (report, error) {
-	answer, err := c.sendRequest(ctx, server, request{Method: methodGetReport})
+func (c *Copy) getReport(ctx context.Context, server string, firstCopyCount int) (report, error) {
+	answer, err := c.sendRequest(ctx, server, request{Method: methodGetReport, FirstCopyCount: firstCopyCount})
 	if err == nil {
 		c.host.getDetector(server).recordAnswer(answer.Incarnation)
 	}

@@ -191,7 +191,6 @@ func (c *Copy) SetPeers(servers ...string) error {
 			removed = nil
 		}
 		s.Servers = slices.Concat(removed[max(0, len(removed)-MaxPeerCount):], servers)
-		s.Anonymous = s.Anonymous.addPeers(len(servers))
 	})
 	for _, server := range c.state.getSnapshot().Servers {
 		c.host.getDetector(server)

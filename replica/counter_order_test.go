@@ -158,3 +158,17 @@ func TestSnapshotBetweenPiecesOfWriteLosesNone(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 811, failure)
 }
+
+// Bug 852. The state file keeps the current generation, so the copy with the later write is no witness.
+func TestRestoredDirectoryIsBelowFloorOfStateFile(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	restore := a.takeSnapshot()
+	term.requireWrite(0, 2)
+	b.stopProcess()
+	term.requireWrite(2, 1)
+	restore()
+	b.openCopy()
+	a.requireStale()
+}

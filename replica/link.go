@@ -142,7 +142,7 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	c := l.term.owner
 	ctx, cancel := context.WithTimeout(m.ctx, reportTimeout)
 	defer cancel()
-	first, err := c.getReport(ctx, l.server)
+	first, err := c.getReport(ctx, l.server, 0)
 	// m.ctx ends only some time after m.alive. An abandoned request for a session could end the next one.
 	if err = cmp.Or(err, context.Cause(m.alive)); err != nil {
 		return err
@@ -177,7 +177,7 @@ func (l *link) waitForRetry(ctx context.Context, id CopyID, minDelay, delay time
 	peerTimeout := l.term.owner.host.config.PeerTimeout
 	for startTime := time.Now(); ctx.Err() == nil && time.Since(startTime) < delay; sleep(ctx, min(peerTimeout, delay-time.Since(startTime))) {
 		callContext, cancel := context.WithTimeout(ctx, peerTimeout/promptAnswersPerTimeout)
-		r, err := l.term.owner.getReport(callContext, l.server)
+		r, err := l.term.owner.getReport(callContext, l.server, 0)
 		cancel()
 		if err != nil || r.ID == "" {
 			delay = minDelay

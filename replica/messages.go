@@ -26,6 +26,8 @@ type request struct {
 	// Session has only a token for methodOpenSession.
 	Session Session `json:"session,omitzero"`
 	Update  update  `json:"update,omitzero"`
+	// FirstCopyCount is the sender's anonymousMembers.countFirstCopies, for methodGetReport.
+	FirstCopyCount int `json:"first_copy_count,omitzero"`
 }
 
 type response struct {
@@ -43,6 +45,8 @@ type report struct {
 	IsChanging bool         `json:"is_changing,omitzero"`
 	Counter    writeCounter `json:"counter"`
 	Version    dataVersion  `json:"version"`
+	// server is the name under which Copy.collectReports has reached the copy.
+	server string
 	// EqualVersions had equal data at the end of this copy's last term.
 	EqualVersions []dataVersion `json:"equal_versions,omitzero"`
 }

@@ -113,7 +113,7 @@ func (m *setModel) canWin(s modelState, index int, running copyMask) bool {
 			answers[s.getID(other)] = m.sets[c.set]
 		}
 	}
-	generation, err := set.evaluateAnswers(s.getID(index), answers, running == 1<<modelCopyCount-1)
+	generation, err := set.evaluateAnswers(s.getID(index), answers)
 	return set.isSoleCopy() || err == nil && generation == set.Generation
 }
 

@@ -110,7 +110,7 @@ func (c *Copy) hasNoOriginal(ctx context.Context, stored state) bool {
 	servers, answers := c.state.getSnapshot().Servers, map[CopyID]replicaSet{}
 	stored.IsMoved = true // Only the other members are asked.
 	stored.addAnswer(answers, stored.replicaSet)
-	reports, _ := c.collectReports(ctx, servers)
+	reports, _ := c.collectReports(ctx, servers, 0)
 	for range servers {
 		select {
 		case r := <-reports:
@@ -120,7 +120,7 @@ func (c *Copy) hasNoOriginal(ctx context.Context, stored state) bool {
 			r.IsMoved = true
 			r.addAnswer(answers, stored.replicaSet)
 		case <-ctx.Done():
-			generation, err := stored.evaluateAnswers(stored.MemberID, answers, false)
+			generation, err := stored.evaluateAnswers(stored.MemberID, answers)
 			return err == nil && generation == stored.Generation
 		}
 	}

@@ -42,8 +42,8 @@ func startStoppedPair(t *testing.T, mode testMode) (a, b *testServer) {
 // Bug 701.
 func TestTwoOfThreeFirstCopiesWaitForThird(t *testing.T) {
 	t.Parallel()
-	for name, isPeerRemoved := range map[string]bool{"same peers": false, "removed peer": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, primary := range []string{"stopped", "removed", "wiped"} {
+		t.Run(primary, func(t *testing.T) {
 			v := newTestVolume(t, modeFiles, 4*time.Second)
 			a, b, c := v.servers[0], v.servers[1], v.servers[2]
 			for _, s := range v.servers[:3] {
@@ -57,10 +57,16 @@ func TestTwoOfThreeFirstCopiesWaitForThird(t *testing.T) {
 			term.requireWrite(0, 1)
 			a.crashProcess()
 			v.restartCell()
-			if isPeerRemoved {
+			if primary == "removed" {
 				setMembers(b, c)
 			}
 			c.openCopy()
+			if primary == "wiped" {
+				a.wipeDisk()
+				a.openCopy()
+				b.requireUnconfirmed(c)
+				return
+			}
 			b.requireUnconfirmed(c)
 			a.delaysResynchronization.Store(false)
 			a.waitForCompleteTerm()
@@ -69,12 +75,14 @@ func TestTwoOfThreeFirstCopiesWaitForThird(t *testing.T) {
 	}
 }
 
-func TestTwoFirstCopiesFillEmptyThird(t *testing.T) {
+// Bug 701. The silent peer could be a first copy that has written alone.
+func TestFirstTermWaitsForEveryPeer(t *testing.T) {
 	v := newTestVolume(t, modeFiles, 4*time.Second)
 	for _, s := range v.servers[:2] {
 		requireError(t, s.openCopy().Initialize(), nil)
 	}
 	setMembers(v.servers[:3]...)
+	v.servers[0].requireUnconfirmed(v.servers[1])
 	v.servers[2].openCopy()
 	v.servers[0].waitForCompleteTerm()
 }

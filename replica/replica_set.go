@@ -31,16 +31,14 @@ type replicaSet struct {
 type anonymousMembers struct {
 	Count         int                `json:"count"`
 	MinGeneration volease.Generation `json:"min_generation"`
-	// MaxCount is the highest number of peers since Copy.Initialize. Each of them may be a first copy.
-	MaxCount int `json:"max_count,omitzero"`
 }
 
-// addPeers returns a for a copy that has peerCount peers.
-func (a anonymousMembers) addPeers(peerCount int) anonymousMembers {
-	if a.Count > 0 && a.MinGeneration == (volease.Generation{}) && peerCount > a.Count {
-		a.MaxCount = max(a.MaxCount, peerCount)
+// countFirstCopies returns the number of other first copies, which Copy.Initialize may have underestimated, or 0 once they are known.
+func (a anonymousMembers) countFirstCopies() int {
+	if a.MinGeneration != (volease.Generation{}) {
+		return 0
 	}
-	return a
+	return a.Count
 }
 
 func sortMembers(lists ...[]CopyID) []CopyID {
@@ -91,8 +89,8 @@ func (s replicaSet) mergeSet(received replicaSet) replicaSet {
 }
 
 // evaluateAnswers applies G4 for the copy own. It returns a generation above that of s if a copy has one, the generation of
-// s if all other members have answered, and an error otherwise. isComplete means that all known servers have answered.
-func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet, isComplete bool) (volease.Generation, error) {
+// s if all other members have answered, and an error otherwise.
+func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet) (volease.Generation, error) {
 	anonymousCount := 0
 	for id, answer := range answers {
 		if answer.Generation.Compare(s.Generation) > 0 {
@@ -107,12 +105,8 @@ func (s replicaSet) evaluateAnswers(own CopyID, answers map[CopyID]replicaSet, i
 			return s.Generation, fmt.Errorf("the member %s has not answered", id)
 		}
 	}
-	expectedCount := s.Anonymous.Count
-	if !isComplete {
-		expectedCount = max(expectedCount, s.Anonymous.MaxCount)
-	}
-	if anonymousCount < expectedCount {
-		return s.Generation, fmt.Errorf("%d of %d other copies with generation %s have answered", anonymousCount, expectedCount, s.Anonymous.MinGeneration)
+	if anonymousCount < s.Anonymous.Count {
+		return s.Generation, fmt.Errorf("%d of %d other copies with generation %s have answered", anonymousCount, s.Anonymous.Count, s.Anonymous.MinGeneration)
 	}
 	return s.Generation, nil
 }

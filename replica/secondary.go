@@ -21,6 +21,9 @@ func (c *Copy) handleRequest(ctx context.Context, r request) (answer response, e
 	}
 	switch r.Method {
 	case methodGetReport:
+		if err := c.raiseFirstCopyCount(r.FirstCopyCount); err != nil {
+			return answer, err
+		}
 		answer.Report, err = c.buildReport()
 		answer.Report.Checkpoints = nil
 	case methodOpenSession:
