@@ -27,7 +27,6 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 type blockFile interface {
 	io.ReaderAt
 	io.WriterAt
-	io.Closer
 	syncData() error
 	// writeBack starts to send the file to the disk, without a cache flush, which the next sync of any file there supplies.
 	writeBack()

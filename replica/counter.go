@@ -100,7 +100,9 @@ func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.C
 // counterFile is a writeCounter beside the data. A write does not sync it, so a power loss, a failure of the file system
 // or a damaged block can lower it. The copy then waits for a resynchronization by the witness, which is safe.
 type counterFile struct {
-	file blockFile
+	file *os.File
+	// blocks is file.
+	blocks blockFile
 	// mutex orders the writes of the first block. A reader of value does not wait for the disk.
 	mutex sync.Mutex
 	value atomic.Pointer[writeCounter]
@@ -113,9 +115,9 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &counterFile{file: diskFile{file}}
+	f := &counterFile{file: file, blocks: diskFile{file}}
 	diskFile{file}.disableReadahead()
-	value, err := loadCounter(f.file)
+	value, err := loadCounter(file)
 	if err == nil { // This migrates or repairs the blocks, and allocates them, which a full file system would refuse to a later write.
 		err = errors.Join(f.writeRecord(latestCounterOffset, value), f.writeRecord(syncedCounterOffset, value))
 	}
@@ -152,7 +154,7 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 }
 
 func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
-	return writeBlock(f.file, offset, encodeFixedSize(counterRecord{counterFormat, value}))
+	return writeBlock(f.blocks, offset, encodeFixedSize(counterRecord{counterFormat, value}))
 }
 
 func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
@@ -173,7 +175,7 @@ func (f *counterFile) raiseTo(floor writeCounter) error {
 // syncFloor makes the current value durable in both blocks, unless it has the floor of the last call. Calls must not overlap.
 func (f *counterFile) syncFloor() (counterFloor, error) {
 	if value := f.getValue(); value.getFloor() != f.floor {
-		if err := errors.Join(f.writeRecord(syncedCounterOffset, value), f.file.syncData()); err != nil {
+		if err := errors.Join(f.writeRecord(syncedCounterOffset, value), f.blocks.syncData()); err != nil {
 			return counterFloor{}, err
 		}
 		f.floor = value.getFloor()
@@ -181,4 +183,4 @@ func (f *counterFile) syncFloor() (counterFloor, error) {
 	return f.floor, nil
 }
 
-func (f *counterFile) writeBack() { f.file.writeBack() }
+func (f *counterFile) writeBack() { f.blocks.writeBack() }

@@ -170,7 +170,7 @@ func TestLossOfUnsyncedCounterIsNoRollback(t *testing.T) {
 	a, b := createPair(t, modeLog)
 	path := filepath.Join(a.directory, counterFileName)
 	file := &faultyFile{memoryFile: memoryFile{readTestFile(t, path)}, synced: readTestFile(t, path)}
-	a.getCopy().counter.file = file
+	a.getCopy().counter.blocks = file
 	term := a.waitForCompleteTerm()
 	b.stopProcess()
 	for block := range blockCount {

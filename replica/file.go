@@ -57,14 +57,17 @@ func (d directory) readFile(name string) ([]byte, error) {
 }
 
 // readIntactBlocks returns zeros for an unreadable block, which the checksums then treat as a damaged one.
-func readIntactBlocks(file io.ReaderAt) (data []byte, err error) {
+func readIntactBlocks(file io.ReadSeeker) (data []byte, err error) {
 	for hasSkippedBlock := false; ; {
 		block := make([]byte, fileBlockSize)
-		switch size, err := file.ReadAt(block, int64(len(data))); {
-		case errors.Is(err, io.EOF):
+		switch size, err := io.ReadFull(file, block); {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 			return append(data, block[:size]...), nil
 		case errors.Is(err, syscall.EIO) && !hasSkippedBlock: // A second one may have the other half of the latest slot.
 			hasSkippedBlock = true
+			if _, err := file.Seek(int64(len(data)+len(block)), io.SeekStart); err != nil {
+				return nil, err
+			}
 		case err != nil:
 			return nil, err
 		}

@@ -208,7 +208,6 @@ func (m *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (*memoryFile) syncData() error { return nil }
-func (*memoryFile) Close() error    { return nil }
 func (*memoryFile) writeBack()      {}
 
 // writeNewLog writes a log file with values to writer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -164,7 +165,7 @@ func TestUnreadableSectorOfCounterOrSlotIsHarmless(t *testing.T) {
 	previous, latest := f.storeValue("old"), f.storeValue("new")
 	data := slices.Concat(previous[:len(previous)/2], latest[len(latest)/2:])
 	for d := range listDamages(data, kindUnreadable) {
-		read, err := readIntactBlocks(newDamagedFile(data, d))
+		read, err := readIntactBlocks(io.NewSectionReader(newDamagedFile(data, d), 0, int64(len(data))))
 		requireError(t, err, nil)
 		value, err := f.loadBytes(read)
 		requireError(t, err, nil)

@@ -159,13 +159,13 @@ func (f *failureBenchmark) writeAffectedVolumes() float64 {
 	return f.runOnGuests(f.withSecondary, (*guest).writeBlock)
 }
 
-// countStateSyncs reads the transaction IDs in the two meta pages of each state log. bbolt syncs twice per transaction.
+// countStateSyncs reads the sequence numbers in the two headers of each state log, which count its syncs.
 func (f *failureBenchmark) countStateSyncs() (syncCount float64) {
-	const transactionIDOffset = 64
+	const sequenceOffset, secondHeaderOffset = 16, 64 << 10
 	for _, directory := range f.directories {
 		file, err := os.ReadFile(filepath.Join(directory, "state.db"))
 		requireNoError(f.b, err)
-		syncCount += 2 * float64(max(binary.NativeEndian.Uint64(file[transactionIDOffset:]), binary.NativeEndian.Uint64(file[os.Getpagesize()+transactionIDOffset:])))
+		syncCount += float64(max(binary.LittleEndian.Uint64(file[sequenceOffset:]), binary.LittleEndian.Uint64(file[secondHeaderOffset+sequenceOffset:])))
 	}
 	return syncCount
 }

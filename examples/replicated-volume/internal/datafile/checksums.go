@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,7 +52,8 @@ type checksumFile struct {
 	file, writeCountFile device
 	statusAtOpen         fileStatus
 	// writeCount never exceeds the durable count in the header of file.
-	writeCount atomic.Uint64
+	writeCount          atomic.Uint64
+	hasDiscardedEntries atomic.Bool
 }
 
 func openChecksumFile(directory Directory) (*checksumFile, error) {
@@ -80,6 +82,8 @@ func (c *checksumFile) load() (exists bool, err error) {
 		if writeCount, _ = readHeader(c.file); writeCount == 0 { // Every error gives 0.
 			return false, nil
 		}
+	} else if errors.Is(err, unix.EIO) { // An unreadable sector is no evidence of a rollback, and the next write repairs it.
+		writeCount, err = readHeader(c.file)
 	}
 	if err != nil {
 		return false, fmt.Errorf("read %s: %w; %s", c.writeCountFile.Name(), err, RecoveryHint)
@@ -91,7 +95,7 @@ func (c *checksumFile) load() (exists bool, err error) {
 // reset durably replaces the checksums with those of size bytes: the content of data, and zeros after its end.
 func (c *checksumFile) reset(data io.Reader, size int64) error {
 	c.writeCount.Store(0)
-	if err := errors.Join(c.file.Truncate(0), c.file.Truncate(getEntryOffset(size)), writeHeader(c.file, 0)); err != nil {
+	if err := errors.Join(c.file.Truncate(0), c.file.Truncate(getEntryOffset(size)), c.writeBytes(encodeHeader(0), 0)); err != nil {
 		return err
 	}
 	buffer := make([]byte, 128*SectorSize)
@@ -110,13 +114,13 @@ func (c *checksumFile) reset(data io.Reader, size int64) error {
 	if err := c.file.Sync(); err != nil {
 		return err
 	}
-	return errors.Join(writeHeader(c.writeCountFile, 0), c.writeCountFile.Sync())
+	return errors.Join(c.repeatWriteCount(0), c.writeCountFile.Sync())
 }
 
 func (c *checksumFile) readEntries(byteCount int, offset int64) ([]entry, error) {
 	entries := make([]entry, byteCount/SectorSize)
 	encoded := make([]byte, len(entries)*entrySize)
-	if _, err := c.file.ReadAt(encoded, getEntryOffset(offset)); err != nil {
+	if err := readAt(c.file, encoded, getEntryOffset(offset)); err != nil {
 		return nil, err
 	}
 	for index := range entries {
@@ -132,18 +136,44 @@ func (c *checksumFile) writeEntries(entries []entry, offset int64) error {
 	for _, e := range entries {
 		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, e.current), e.previous)
 	}
-	_, err := c.file.WriteAt(encoded, getEntryOffset(offset))
-	return err
+	return c.writeBytes(encoded, getEntryOffset(offset))
+}
+
+// writeBytes replaces an unreadable block as a whole. No sector matches its other entries then.
+func (c *checksumFile) writeBytes(data []byte, offset int64) error {
+	_, err := c.file.WriteAt(data, offset)
+	if !errors.Is(err, unix.EIO) {
+		return err
+	}
+	for len(data) > 0 {
+		start, block := offset/blockSize*blockSize, make([]byte, blockSize)
+		size := min(len(data), int(start+blockSize-offset))
+		_ = readAt(c.file, block, start) // After an error, the next read concerns only this block.
+		if err := readAt(c.file, block, start); errors.Is(err, unix.EIO) {
+			if block = bytes.Repeat([]byte{0xff}, blockSize); start == 0 {
+				copy(block, encodeHeader(c.writeCount.Load()))
+			}
+			c.hasDiscardedEntries.Store(true)
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		copy(block[offset-start:], data[:size])
+		if _, err := c.file.WriteAt(block, start); err != nil {
+			return err
+		}
+		data, offset = data[size:], offset+int64(size)
+	}
+	return nil
 }
 
 // beginWrite durably stores entries, and counts the write.
 func (c *checksumFile) beginWrite(entries []entry, offset int64) error {
 	writeCount := c.writeCount.Load() + 1
-	if err := errors.Join(c.writeEntries(entries, offset), writeHeader(c.file, writeCount), unix.Fdatasync(int(c.file.Fd()))); err != nil {
+	if err := errors.Join(c.writeEntries(entries, offset), c.writeBytes(encodeHeader(writeCount), 0), unix.Fdatasync(int(c.file.Fd()))); err != nil {
 		return err
 	}
 	c.writeCount.Store(writeCount)
-	return writeHeader(c.writeCountFile, writeCount)
+	return c.repeatWriteCount(writeCount)
 }
 
 // checkWriteCount ignores a disk error, because an unreadable sector is no evidence of a rollback.
@@ -166,7 +196,12 @@ func readHeader(file device) (writeCount uint64, err error) {
 	return binary.LittleEndian.Uint64(header[len(formatName):]), nil
 }
 
-func writeHeader(file device, writeCount uint64) error {
-	_, err := file.WriteAt(binary.LittleEndian.AppendUint64([]byte(formatName), writeCount), 0)
+func encodeHeader(writeCount uint64) []byte {
+	return binary.LittleEndian.AppendUint64([]byte(formatName), writeCount)
+}
+
+// repeatWriteCount writes a whole block, which also succeeds if that is unreadable.
+func (c *checksumFile) repeatWriteCount(writeCount uint64) error {
+	_, err := c.writeCountFile.WriteAt(append(encodeHeader(writeCount), make([]byte, blockSize-headerSize)...), 0)
 	return err
 }

@@ -17,8 +17,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SectorSize is the unit that a disk writes atomically, and the smallest in which it can be unreadable.
-const SectorSize = 512
+const (
+	// SectorSize is the unit that a disk writes atomically.
+	SectorSize = 512
+	// blockSize is the unit of the page cache. An unreadable sector fails each read of its block, and each write of a part of it.
+	blockSize = 4096
+)
 
 // device is an *os.File. Tests inject disk faults through it.
 type device interface {
@@ -134,8 +138,14 @@ func alignToSectors(buffer []byte, offset int64) (sectors []byte, start int64) {
 	return make([]byte, end-start), start
 }
 
-// dropPageCache makes later reads see the disk. Linux keeps the data of a failed write in clean pages, which a
-// resynchronization would take for stored.
-func dropPageCache(file device) error {
-	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+// IsInsideUnreadableBlock reports whether a write that begins or ends at boundary needs a repair of that block first.
+func (f *File) IsInsideUnreadableBlock(boundary int64) bool {
+	if boundary%blockSize == 0 || boundary >= f.Size() {
+		return false
+	}
+	return readAt(f.data, make([]byte, 1), boundary) != nil
 }
+
+// HasDiscardedChecksums reports whether a write has replaced an unreadable block of checksums since the last call. Its
+// other sectors are damaged.
+func (f *File) HasDiscardedChecksums() bool { return f.checksums.hasDiscardedEntries.Swap(false) }

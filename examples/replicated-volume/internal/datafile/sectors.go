@@ -23,15 +23,15 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Err }
 
-// findDamage returns a *DamageError for the first run of the sectors from offset on for which check fails, or nil.
-func findDamage(sectorCount int, offset int64, check func(index int) error) error {
-	for first := range sectorCount {
+// findDamage returns a *DamageError for the first run of the units from offset on for which check fails, or nil.
+func findDamage(unitCount int, offset, unitSize int64, check func(index int) error) error {
+	for first := range unitCount {
 		if err := check(first); err != nil {
 			end := first + 1
-			for end < sectorCount && check(end) != nil {
+			for end < unitCount && check(end) != nil {
 				end++
 			}
-			return &DamageError{Offset: offset + int64(first)*SectorSize, Size: int64(end-first) * SectorSize, Err: err}
+			return &DamageError{Offset: offset + int64(first)*unitSize, Size: int64(end-first) * unitSize, Err: err}
 		}
 	}
 	return nil
@@ -41,7 +41,7 @@ func getSector(sectors []byte, index int) []byte { return sectors[index*SectorSi
 
 // readCommitted reports whether it has filled sectors with the data of finished writes.
 func (f *File) readCommitted(sectors []byte, offset int64) bool {
-	if _, err := f.data.ReadAt(sectors, offset); err != nil {
+	if readAt(f.data, sectors, offset) != nil {
 		return false
 	}
 	entries, err := f.checksums.readEntries(len(sectors), offset)
@@ -50,11 +50,7 @@ func (f *File) readCommitted(sectors []byte, offset int64) bool {
 
 // readDamaged finds unreadable sectors before it takes writeMutex, because a disk can take many seconds to fail a read.
 func (f *File) readDamaged(sectors []byte, offset int64) error {
-	err := findDamage(len(sectors)/SectorSize, offset, func(index int) error {
-		_, err := f.data.ReadAt(getSector(sectors, index), offset+int64(index)*SectorSize)
-		return err
-	})
-	if err != nil {
+	if err := f.readBlocks(sectors, offset); err != nil {
 		return err
 	}
 	f.writeMutex.Lock()
@@ -62,17 +58,32 @@ func (f *File) readDamaged(sectors []byte, offset int64) error {
 	return f.readAndCommit(sectors, offset)
 }
 
+// readBlocks returns a *DamageError with whole blocks, because only their replacement repairs an unreadable sector.
+func (f *File) readBlocks(sectors []byte, offset int64) error {
+	start, end := offset/blockSize*blockSize, offset+int64(len(sectors))
+	err := findDamage(int((end-start+blockSize-1)/blockSize), start, blockSize, func(index int) error {
+		blockOffset := start + int64(index)*blockSize
+		readOffset := max(offset, blockOffset)
+		_, err := f.data.ReadAt(sectors[readOffset-offset:min(end, blockOffset+blockSize)-offset], readOffset)
+		return err
+	})
+	if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+		damage.Size = min(damage.Size, f.Size()-damage.Offset)
+	}
+	return err
+}
+
 // readAndCommit accepts either outcome of an interrupted write, and from then on only that one. The caller holds writeMutex.
 func (f *File) readAndCommit(sectors []byte, offset int64) error {
-	stored, err := f.checksums.readEntries(len(sectors), offset)
-	if err == nil {
-		_, err = f.data.ReadAt(sectors, offset)
+	if err := f.readBlocks(sectors, offset); err != nil {
+		return err
 	}
+	stored, err := f.checksums.readEntries(len(sectors), offset)
 	if err != nil {
 		return &DamageError{Offset: offset, Size: int64(len(sectors)), Err: err}
 	}
 	actual := computeEntries(sectors)
-	err = findDamage(len(actual), offset, func(index int) error { return stored[index].check(actual[index].current) })
+	err = findDamage(len(actual), offset, SectorSize, func(index int) error { return stored[index].check(actual[index].current) })
 	if err != nil || slices.Equal(stored, actual) {
 		return err
 	}
@@ -108,15 +119,17 @@ func (f *File) writeSectors(sectors []byte, offset int64) error {
 }
 
 // writeWithChecksums keeps every sector readable through a crash: until the data is durable, its entry accepts both
-// the old and the new data.
+// the old and the new data. If a read error hides the old checksum, the entry stays until then, because the error may be transient.
 func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
 	committed := computeEntries(sectors)
 	pending, err := f.checksums.readEntries(len(sectors), offset)
-	if err != nil {
-		pending = slices.Clone(committed) // The old data is already unreadable.
-	}
+	acceptsNewData := err == nil
 	for index, old := range pending {
-		pending[index] = entry{current: committed[index].current, previous: f.resolveEntry(old, offset+int64(index)*SectorSize)}
+		if previous, err := f.resolveEntry(old, offset+int64(index)*SectorSize); err == nil {
+			pending[index] = entry{current: committed[index].current, previous: previous}
+		} else {
+			acceptsNewData = false
+		}
 	}
 	if err := f.checksums.beginWrite(pending, offset); err != nil {
 		return err
@@ -124,16 +137,20 @@ func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
 	if _, err := f.data.WriteAt(sectors, offset); err != nil {
 		return err
 	}
+	if !acceptsNewData {
+		return f.checksums.beginWrite(committed, offset)
+	}
 	return f.checksums.writeEntries(committed, offset)
 }
 
 // resolveEntry returns the checksum of stored that is valid for the sector at offset.
-func (f *File) resolveEntry(stored entry, offset int64) uint64 {
-	if stored.current != stored.previous {
-		sector := make([]byte, SectorSize)
-		if _, err := f.data.ReadAt(sector, offset); err == nil && computeChecksum(sector) == stored.previous {
-			return stored.previous
-		}
+func (f *File) resolveEntry(stored entry, offset int64) (uint64, error) {
+	if stored.current == stored.previous {
+		return stored.current, nil
 	}
-	return stored.current
+	sector := make([]byte, SectorSize)
+	if err := readAt(f.data, sector, offset); err != nil || computeChecksum(sector) == stored.previous {
+		return stored.previous, err
+	}
+	return stored.current, nil
 }

@@ -3,6 +3,7 @@ package datafile
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,7 +15,7 @@ import (
 // faultyDevice injects disk faults.
 type faultyDevice struct {
 	device
-	// unreadableSectors has the indexes of the sectors that fail reads until they are overwritten.
+	// unreadableSectors has the indexes of the sectors that fail their blocks until they are overwritten.
 	unreadableSectors map[int64]bool
 	// beforeWrite, if set, can fail a write.
 	beforeWrite func() error
@@ -26,24 +27,39 @@ func injectFaults(f *File) *faultyDevice {
 	return disk
 }
 
+// isUnreadable reports whether the block at blockOffset has an unreadable sector.
+func (d *faultyDevice) isUnreadable(blockOffset int64) bool {
+	for index := range d.unreadableSectors {
+		if index*SectorSize/blockSize*blockSize == blockOffset {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *faultyDevice) ReadAt(buffer []byte, offset int64) (int, error) {
-	for index := offset / SectorSize; index*SectorSize < offset+int64(len(buffer)); index++ {
-		if d.unreadableSectors[index] {
+	for start := offset / blockSize * blockSize; start < offset+int64(len(buffer)); start += blockSize {
+		if d.isUnreadable(start) {
 			return 0, syscall.EIO
 		}
 	}
 	return d.device.ReadAt(buffer, offset)
 }
 
+// WriteAt must read a block that it writes in part, as the page cache does.
 func (d *faultyDevice) WriteAt(data []byte, offset int64) (int, error) {
 	if d.beforeWrite != nil {
 		if err := d.beforeWrite(); err != nil {
 			return 0, err
 		}
 	}
-	for index := range int64(len(data) / SectorSize) {
-		delete(d.unreadableSectors, offset/SectorSize+index)
+	end := offset + int64(len(data))
+	for _, boundary := range []int64{offset, end} {
+		if len(data) > 0 && boundary%blockSize != 0 && d.isUnreadable(boundary/blockSize*blockSize) {
+			return 0, syscall.EIO
+		}
 	}
+	maps.DeleteFunc(d.unreadableSectors, func(index int64, _ bool) bool { return offset <= index*SectorSize && index*SectorSize < end })
 	return d.device.WriteAt(data, offset)
 }
 
@@ -143,16 +159,45 @@ func TestErasedChecksumDoesNotAdmitZeros(t *testing.T) {
 	requireError(t, f.Restore(requireDamage(t, f, 0, 1), make([]byte, SectorSize)), ErrChecksum.Error())
 }
 
+// Bug 763.
 func TestUnreadableSectorsAreReportedAndRestored(t *testing.T) {
 	f, _ := createFile(t)
-	requireNoError(t, f.Write(fillSectors("ab"), 0))
-	injectFaults(f).unreadableSectors = map[int64]bool{1: true, 2: true}
-	requireData(t, f, fillSectors("a"))
-	damage := requireDamage(t, f, 1, 2)
+	requireNoError(t, f.Write(fillSectors("aaaaaaaabc"), 0))
+	injectFaults(f).unreadableSectors = map[int64]bool{9: true, 10: true}
+	requireData(t, f, fillSectors("aaaaaaaa"))
+	damage := requireDamage(t, f, 8, 8)
 	requireError(t, damage, syscall.EIO.Error())
-	requireNoError(t, f.Restore(damage, fillSectors("b\x00")))
-	requireData(t, f, fillSectors("ab\x00"))
+	requireError(t, f.Read(make([]byte, SectorSize), 9*SectorSize), damage.Error())
+	for boundary, expected := range map[int64]bool{SectorSize: false, blockSize: false, blockSize + SectorSize: true} {
+		if f.IsInsideUnreadableBlock(boundary) != expected {
+			t.Errorf("IsInsideUnreadableBlock(%d) is not %t", boundary, expected)
+		}
+	}
+	requireNoError(t, f.Restore(damage, fillSectors("bc\x00\x00\x00\x00\x00\x00")))
+	requireData(t, f, fillSectors("aaaaaaaabc\x00"))
 }
+
+// Bug 800. A write fails while the disk cannot tell the old checksum, and the disk then works again.
+func TestFailedWriteWithReadErrorKeepsOldChecksum(t *testing.T) {
+	for _, hasUnreadableChecksums := range []bool{false, true} {
+		f, directory := createFile(t)
+		requireNoError(t, f.Write(fillSectors("a"), 0))
+		disk := injectFaults(f)
+		disk.beforeWrite = func() error { return syscall.EIO }
+		requireError(t, f.Write(fillSectors("b"), 0), syscall.EIO.Error())
+		if hasUnreadableChecksums {
+			f.checksums.file = failingReader{f.checksums.file}
+		} else {
+			disk.unreadableSectors[0] = true
+		}
+		requireError(t, f.Write(fillSectors("c"), 0), syscall.EIO.Error())
+		requireData(t, loadFile(t, directory), fillSectors("a"))
+	}
+}
+
+type failingReader struct{ device }
+
+func (failingReader) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
 func TestImportedImageGetsChecksums(t *testing.T) {
 	directory := t.TempDir()

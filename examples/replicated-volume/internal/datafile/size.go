@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"strconv"
+	"strings"
 )
 
 // trailerSize is the number of bytes by which the data file exceeds the volume. No write reaches them, so a truncated
@@ -53,7 +54,7 @@ func (f *File) storeSize(size int64) error {
 	if _, err := f.data.WriteAt([]byte{trailerValue}, size); err != nil {
 		return err
 	}
-	err := errors.Join(f.data.Sync(), f.directory.overwriteFile(sizeFileName, fmt.Sprintf("%020d", size+trailerSize)),
+	err := errors.Join(f.data.Sync(), f.directory.overwriteFile(sizeFileName, formatFileSize(size+trailerSize)),
 		f.storeIdentity(), f.directory.removeFile(failureFileName), f.directory.sync())
 	if err == nil {
 		f.size.Store(size)
@@ -99,10 +100,9 @@ func (f *File) loadFiles() error {
 	if err := f.checkStoredIdentity(); err != nil {
 		return err
 	}
-	content, err := f.directory.readFile(sizeFileName)
-	expectedSize, parseError := strconv.ParseInt(string(content), 10, 64)
-	if err := cmp.Or(err, parseError); err != nil {
-		return fmt.Errorf("read %s: %w", f.formatPath(sizeFileName), err)
+	expectedSize, err := f.loadFileSize(fileSize)
+	if err != nil {
+		return fmt.Errorf("read %s: %w; %s", f.formatPath(sizeFileName), err, RecoveryHint)
 	}
 	if err := f.checkFileSize(fileSize, expectedSize); err != nil {
 		return err
@@ -112,6 +112,26 @@ func (f *File) loadFiles() error {
 		return err
 	}
 	return f.loadChecksums(f.Size())
+}
+
+// formatFileSize repeats size, so that damage cannot give another one.
+func formatFileSize(size int64) string { return fmt.Sprintf("%020d %020d", size, size) }
+
+// loadFileSize migrates the content of an earlier release, which has the size once, if actualSize confirms it.
+func (f *File) loadFileSize(actualSize int64) (int64, error) {
+	content, err := f.directory.readFile(sizeFileName)
+	first, _, _ := strings.Cut(string(content), " ")
+	size, parseError := strconv.ParseInt(first, 10, 64)
+	switch err := cmp.Or(err, parseError); {
+	case err != nil:
+		return 0, err
+	case string(content) == formatFileSize(size):
+		return size, nil
+	case size == actualSize:
+		return size, f.directory.overwriteFile(sizeFileName, formatFileSize(size))
+	default:
+		return 0, fmt.Errorf("it is damaged, or %s is truncated or extended: that has %d bytes, expected %q", f.data.Name(), actualSize, content)
+	}
 }
 
 // loadChecksums computes the checksums of a data file that has never had any.

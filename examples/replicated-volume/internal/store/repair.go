@@ -42,6 +42,18 @@ func (c *volumeCopy) readWithRepair(ctx context.Context, buffer []byte, offset i
 	}
 }
 
+// needsReadBeforeWrite reports whether a write that begins or ends at boundary must read, and so repair, the data there first.
+func (c *volumeCopy) needsReadBeforeWrite(boundary int64) (isNeeded bool) {
+	if boundary%datafile.SectorSize != 0 {
+		return true
+	}
+	_ = c.local.ReadLocal(func() error { // It fails only without a term.
+		isNeeded = c.data.IsInsideUnreadableBlock(boundary)
+		return nil
+	})
+	return isNeeded
+}
+
 // markDamaged starts a scrub, because damage seldom affects one range only.
 func (c *volumeCopy) markDamaged(damage error) {
 	if !c.isDamaged.Swap(true) {

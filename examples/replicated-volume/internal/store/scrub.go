@@ -29,12 +29,19 @@ func (s *server) checkCopies(ctx context.Context) {
 		go func() {
 			for _, c := range s.listCopies() {
 				if c.checkMutex.TryLock() {
-					_ = c.runWhileOpen(func() error { return c.data.CheckOnDisk() }) // A failure calls c.fail.
+					_ = c.runWhileOpen(c.checkFiles) // A failure calls c.fail.
 					c.checkMutex.Unlock()
 				}
 			}
 		}()
 	}
+}
+
+func (c *volumeCopy) checkFiles() error {
+	if c.data.HasDiscardedChecksums() {
+		c.markDamaged(errors.New("a write has replaced an unreadable block of checksums"))
+	}
+	return c.data.CheckOnDisk()
 }
 
 // scrubCopies verifies one copy at a time until ctx ends, the damaged ones first. Nothing else reads a secondary's data.
@@ -57,6 +64,7 @@ func (s *server) scrubCopies(ctx context.Context) {
 
 func (c *volumeCopy) scrubData(ctx context.Context) {
 	err := c.runWhileOpen(func() (lastError error) {
+		lastError = c.data.DropCache()
 		buffer := make([]byte, chunkSize)
 		for offset, size := int64(0), c.data.Size(); offset < size && sleep(c.ctx, scrubPause); offset += chunkSize {
 			if err := c.scrubChunk(ctx, buffer[:min(chunkSize, size-offset)], offset); err != nil {
@@ -94,9 +102,12 @@ func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64
 	return c.data.Read(buffer, offset)
 }
 
-// serveVerify reads the whole volume on the primary, which repairs its damaged sectors from the other copies.
+// serveVerify reads the whole volume from the primary's disk, and repairs its damaged sectors from the other copies.
 func (c *volumeCopy) serveVerify(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
 	term, err := c.getTerm(ctx, argument.Token)
+	if err == nil {
+		err = c.data.DropCache()
+	}
 	buffer := make([]byte, chunkSize)
 	for offset, size := int64(0), c.data.Size(); offset < size && err == nil; offset += chunkSize {
 		err = cmp.Or(ctx.Err(), c.readData(ctx, term, buffer[:min(chunkSize, size-offset)], offset, c.lockAndRepair))
