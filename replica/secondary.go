@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ func newDataVersion() dataVersion { return dataVersion(rand.Text()) }
 
 func (c *Copy) setVersion(version dataVersion) { c.version.Store(&version) }
 
-func (c *Copy) handleRequest(r request) (answer response, err error) {
+func (c *Copy) handleRequest(ctx context.Context, r request) (answer response, err error) {
 	if err := c.config.CheckData(); err != nil {
 		return answer, err
 	}
@@ -23,6 +24,10 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 		answer.Report, err = c.buildReport()
 		answer.Report.Checkpoints = nil
 	case methodOpenSession:
+		if err := c.sessionSlot.Acquire(ctx, 1); err != nil {
+			return answer, err
+		}
+		defer c.sessionSlot.Release(1)
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
@@ -40,7 +45,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 func (c *Copy) buildReport() (report, error) {
 	snapshot := c.state.getSnapshot()
 	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
-	r.Servers, r.ServerName = nil, c.host.config.Client.Name()
+	r.ID, r.BirthID, r.Servers, r.ServerName = r.getMemberID(), "", nil, c.host.config.Client.Name()
 	return r, snapshot.err
 }
 
@@ -57,7 +62,7 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 		if err := write(); err != nil || payload.Write == nil {
 			return err
 		}
-		return c.counter.raiseTo(writeCounter{Begun: payload.Write.Position, Acknowledged: payload.Write.Acknowledged})
+		return c.counter.raiseTo(writeCounter{Begun: c.appliedWrites.addWrite(*payload.Write), Acknowledged: payload.Write.Acknowledged})
 	})
 }
 
