@@ -25,6 +25,9 @@ const (
 	DefaultMaxResynchronizations = 8
 )
 
+// maxCounterSyncCount limits the threads that wait for a slow disk when the state of all copies changes at once.
+const maxCounterSyncCount = 1024
+
 // HostConfig describes what the copies of one server share.
 type HostConfig struct {
 	Client *volease.Client
@@ -63,6 +66,7 @@ type Host struct {
 	incarnation            string
 	resynchronizationSlots *semaphore.Weighted
 	handoverSlots          *semaphore.Weighted
+	counterSyncSlots       *semaphore.Weighted
 	ctx                    context.Context
 	stopPings              context.CancelFunc
 	pings                  sync.WaitGroup
@@ -89,7 +93,8 @@ func openHost(config HostConfig, transport transport, checkpointInterval time.Du
 	config.DiskTimeout = cmp.Or(config.DiskTimeout, DefaultDiskTimeout)
 	h := &Host{
 		config: config, transport: transport, checkpointInterval: checkpointInterval, handoverSlots: semaphore.NewWeighted(maxHandoverCount),
-		incarnation: rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{},
+		counterSyncSlots: semaphore.NewWeighted(maxCounterSyncCount),
+		incarnation:      rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{},
 	}
 	if config.StateFile != "" {
 		if h.log, err = openStateLog(config.StateFile); err != nil {

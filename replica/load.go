@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -135,7 +136,11 @@ func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) err
 
 // storeLogRecord syncs the write counter first, because any failure of its file system could otherwise pass for a rollback.
 func (c *Copy) storeLogRecord(log *stateLog, s state) error {
+	if err := c.host.counterSyncSlots.Acquire(context.Background(), 1); err != nil {
+		return err
+	}
 	floor, err := c.counter.syncFloor()
+	c.host.counterSyncSlots.Release(1)
 	if err != nil {
 		return err
 	}
