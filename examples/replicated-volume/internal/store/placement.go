@@ -27,6 +27,8 @@ type placementFile struct {
 	Format int    `json:"format"`
 	Volume string `json:"volume"`
 	rpc.Placement
+	// needsChecksum is set for the file of an earlier release.
+	needsChecksum bool
 }
 
 // placementState is a copy's record of the servers that should have a copy. Only the primary changes it, and the
@@ -89,6 +91,9 @@ func (p *placementState) load(directory, volume string, initial rpc.Placement) e
 		return p.store(initial)
 	}
 	p.set(file.Placement)
+	if err == nil && file.needsChecksum {
+		return p.store(file.Placement)
+	}
 	return err
 }
 
@@ -101,7 +106,7 @@ func (p *placementState) store(placement rpc.Placement) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(placementFile{placementFormat, p.volume, placement}), file.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(file).Encode(placementFile{Format: placementFormat, Volume: p.volume, Placement: placement}), file.Close()); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(file.Name(), p.path), syncDirectory(directory)); err != nil {

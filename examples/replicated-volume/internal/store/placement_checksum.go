@@ -36,6 +36,7 @@ func (f *placementFile) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*f = placementFile(checked.plainPlacementFile)
+	f.needsChecksum = checked.Checksum == nil
 	checksum, err := f.computeChecksum()
 	if err == nil && f.Format == placementFormat && checked.Checksum != nil && *checked.Checksum != checksum {
 		return errors.New("the placement does not match its checksum")

@@ -24,16 +24,17 @@ func TestDamagedPlacementIsRefused(t *testing.T) {
 	if err != nil || len(expected.Servers) != 2 {
 		t.Fatalf("the file of an earlier release gives %+v and %v", expected, err)
 	}
-	if err := (&placementState{path: path, volume: "v"}).store(rpc.Placement{Version: expected.Version, Servers: expected.Servers}); err != nil {
+	if err := new(placementState).load(directory, "v", rpc.Placement{}); err != nil { // This adds the checksum.
 		t.Fatal(err)
 	}
+	expected.needsChecksum = false
 	content, err := os.ReadFile(path)
 	if actual, loadError := readContent(content); err != nil || loadError != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("the stored file gives %+v, %v and %v", actual, err, loadError)
 	}
 	for bit := range 8 * len(content) {
 		content[bit/8] ^= 1 << (bit % 8)
-		if actual, err := readContent(content); err == nil && !reflect.DeepEqual(actual, expected) {
+		if actual, err := readContent(content); err == nil && (actual.Volume != "v" || !reflect.DeepEqual(actual.Placement, expected.Placement)) {
 			t.Fatalf("%s gives %+v, expected an error", content, actual)
 		}
 		content[bit/8] ^= 1 << (bit % 8)
