@@ -99,37 +99,37 @@ func createSoleCopy(t *testing.T, mode testMode) (a *testServer, stored state, t
 func TestDamagedSectorOfAnyFileIsHarmlessOrDetected(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []testMode{modeFiles, modeLog} {
-		t.Run(string(mode), func(t *testing.T) {
-			a, expected, expectedToken := createSoleCopy(t, mode)
-			paths, err := filepath.Glob(filepath.Join(a.directory, "*"))
-			requireError(t, err, nil)
-			if mode == modeLog {
-				paths = append(paths, a.hostConfig.StateFile)
+		t.Run(string(mode), func(t *testing.T) { sweepFiles(t, mode) })
+	}
+}
+
+func sweepFiles(t *testing.T, mode testMode) {
+	a, expected, expectedToken := createSoleCopy(t, mode)
+	paths, err := filepath.Glob(filepath.Join(a.directory, "*"))
+	requireError(t, err, nil)
+	if mode == modeLog {
+		paths = append(paths, a.hostConfig.StateFile)
+	}
+	originals := map[string][]byte{}
+	for _, path := range paths {
+		originals[path] = readTestFile(t, path)
+	}
+	for damagedPath, original := range originals {
+		for d := range listDamages(original, kindZero, kindFlip, kindTruncation) {
+			if damagedPath == a.hostConfig.StateFile && len(bytes.Trim(original[d.offset:][:sectorSize], "\x00")) == 0 {
+				continue
 			}
-			originals := map[string][]byte{}
-			for _, path := range paths {
-				originals[path] = readTestFile(t, path)
+			for path, data := range originals {
+				requireError(t, os.WriteFile(path, data, 0o600), nil)
 			}
-			for damagedPath, original := range originals {
-				for d := range listDamages(original, kindZero, kindFlip, kindTruncation) {
-					if damagedPath == a.hostConfig.StateFile && len(bytes.Trim(original[d.offset:][:sectorSize], "\x00")) == 0 {
-						continue
-					}
-					for path, data := range originals {
-						if path == damagedPath {
-							data = d.applyTo(data)
-						}
-						requireError(t, os.WriteFile(path, data, 0o600), nil)
-					}
-					loaded, token, err := a.openWithoutPeers()
-					isIntact := err == nil && token == expectedToken && reflect.DeepEqual(loaded, expected)
-					isDetected := err != nil && strings.Contains(err.Error(), damagedPath) || err == nil && token == expectedToken && loaded.IsRolledBack
-					if !isIntact && (d.kind != kindTruncation || !isDetected) {
-						t.Fatalf("%s with %s gives %+v, token %d and error %v, expected %+v and token %d", damagedPath, d, loaded, token, err, expected, expectedToken)
-					}
-				}
+			requireError(t, os.WriteFile(damagedPath, d.applyTo(original), 0o600), nil)
+			loaded, token, err := a.openWithoutPeers()
+			isIntact := err == nil && token == expectedToken && reflect.DeepEqual(loaded, expected)
+			isDetected := err != nil && strings.Contains(err.Error(), damagedPath) || err == nil && token == expectedToken && loaded.IsRolledBack
+			if !isIntact && (d.kind != kindTruncation || !isDetected) {
+				t.Fatalf("%s with %s gives %+v, token %d and error %v, expected %+v and token %d", damagedPath, d, loaded, token, err, expected, expectedToken)
 			}
-		})
+		}
 	}
 }
 

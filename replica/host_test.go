@@ -221,7 +221,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 
 	log, err = openStateLog(path)
 	requireError(t, err, nil)
-	defer log.close()
+	defer func() { requireError(t, log.close(), nil) }()
 	for index := range valueCount {
 		value := -1
 		requireError(t, log.loadValue(fmt.Sprint(index), &value), nil)

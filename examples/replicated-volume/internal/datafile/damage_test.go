@@ -38,21 +38,21 @@ func requireRepair(t *testing.T, f *File, expected []byte, description string) {
 }
 
 // createFilledFile puts the trailer's value into every sector.
-func createFilledFile(t *testing.T) (f *File, directory string, content []byte) {
+func createFilledFile(t *testing.T) (directory string, content []byte) {
 	t.Helper()
 	directory = testenv.CreateMemoryDirectory(t)
 	for index := range sweepSize / SectorSize {
 		content = fmt.Appendf(append(content, trailerValue), "%511d", index)
 	}
-	f = openFile(t, directory)
+	f := openFile(t, directory)
 	requireNoError(t, errors.Join(f.Create(sweepSize), f.Write(content, 0)))
-	return f, directory, content
+	return directory, content
 }
 
 // Bug 700.
 func TestDamagedSectorOfAnyFileIsRepairedOrRefused(t *testing.T) {
 	t.Parallel()
-	_, directory, expected := createFilledFile(t)
+	directory, expected := createFilledFile(t)
 	originals := map[string][]byte{}
 	for _, name := range []string{dataFileName, checksumFileName, writeCountFileName, identityFileName, sizeFileName} {
 		data, err := os.ReadFile(filepath.Join(directory, name))
@@ -102,7 +102,7 @@ func TestUnreadableSectorOfAnyFileIsRepaired(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int64{dataFileName: 2 * blockSize, checksumFileName: getEntryOffset(sweepSize), writeCountFileName: 1} {
 		for offset := int64(0); offset < size; offset += SectorSize {
-			_, directory, expected := createFilledFile(t)
+			directory, expected := createFilledFile(t)
 			f := openFile(t, directory)
 			file := map[string]*device{dataFileName: &f.data, checksumFileName: &f.checksums.file, writeCountFileName: &f.checksums.writeCountFile}[name]
 			disk := &faultyDevice{device: *file, unreadableSectors: map[int64]bool{offset / SectorSize: true}}
