@@ -18,14 +18,6 @@ const trailerSize = 1
 // trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
 const trailerValue = 0xa5
 
-// Create makes an empty file a volume of size bytes, which are all zero.
-func (f *File) Create(size int64) error {
-	if currentSize := f.statusAtOpen.size; currentSize != 0 {
-		return fmt.Errorf("%s already has %d bytes", f.data.Name(), currentSize)
-	}
-	return f.SetSize(size)
-}
-
 // SetSize durably sets the volume's size before a resynchronization. If the size changes, only sectors of zeros stay readable.
 func (f *File) SetSize(size int64) error {
 	if size <= 0 || size%SectorSize != 0 {

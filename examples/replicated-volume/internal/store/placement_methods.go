@@ -62,7 +62,7 @@ func (c *volumeCopy) serveInitialize(ctx context.Context, argument rpc.Message) 
 	if !c.isEmpty() {
 		return rpc.Message{}, nil
 	}
-	err := c.data.Initialize(argument.Size)
+	err := c.data.Create(argument.Size)
 	if err == nil {
 		err = c.local.InitializeSet(argument.Members...)
 	}

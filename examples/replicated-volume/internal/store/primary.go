@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/datafile"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -100,7 +99,7 @@ func (c *volumeCopy) serveWrite(ctx context.Context, argument rpc.Message) (rpc.
 	defer c.writeMutex.Unlock()
 	// A write of a part of a sector needs the rest of it. If that is damaged, the write must not end the term.
 	for _, boundary := range []int64{argument.Offset, argument.Offset + int64(len(argument.Data))} {
-		if boundary%datafile.SectorSize != 0 {
+		if c.needsReadBeforeWrite(boundary) {
 			err = errors.Join(err, c.readData(ctx, term, make([]byte, 1), boundary, c.repairDamage))
 		}
 	}

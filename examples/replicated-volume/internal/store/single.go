@@ -24,7 +24,7 @@ func (s Single) Create(ctx context.Context, size int64) error {
 		if c.hasGeneration() {
 			return fmt.Errorf("%s already has generation %s", c.directory, c.local.GetStatus().Generation)
 		}
-		if err := c.data.Initialize(size); err != nil {
+		if err := c.data.Create(size); err != nil {
 			return err
 		}
 		return c.local.Initialize()

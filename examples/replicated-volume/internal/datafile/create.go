@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Initialize makes the file a volume of size bytes, which are all zero. It can be repeated after an interruption, and
+// Create makes the file a volume of size bytes, which are all zero. It can be repeated after an interruption, and
 // refuses a file with any other data.
-func (f *File) Initialize(size int64) error {
+func (f *File) Create(size int64) error {
 	if size <= 0 || size%SectorSize != 0 {
 		return f.SetSize(size) // It names the error.
 	}
