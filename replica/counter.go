@@ -64,7 +64,8 @@ func (c *writeCounter) raiseTo(floor writeCounter) {
 // isBehind reports whether witness has a write that the copy with c must have begun, if that copy is current.
 func (c writeCounter) isBehind(witness writeCounter) bool {
 	wasSender := c.PrimaryToken == witness.Begun.Token
-	hasLostAcknowledgment := c.PrimaryToken == c.Begun.Token && c.PrimaryToken == witness.Acknowledged.Token && c.Acknowledged.isBefore(witness.Acknowledged)
+	wasLastPrimary := c.PrimaryToken == c.Begun.Token
+	hasLostAcknowledgment := wasLastPrimary && c.PrimaryToken == witness.Acknowledged.Token && c.Acknowledged.isBefore(witness.Acknowledged)
 	return c.Begun.isBefore(witness.Acknowledged) || wasSender && c.Begun.isBefore(witness.Begun) || hasLostAcknowledgment
 }
 

@@ -152,38 +152,44 @@ func (l *testLog) Write(message []byte) (int, error) {
 	return len(message), nil
 }
 
+// checkMove moves one copy of a pair, both, or a sole copy.
+func checkMove(t *testing.T, mode testMode, moved string, restartsCell bool) {
+	t.Helper()
+	a, b := startStoppedPair(t, mode)
+	targets, successor := []*testServer{a}, a
+	switch moved {
+	case "one":
+		successor = b
+	case "both":
+		targets = append(targets, b)
+	default:
+		a.waitForTerm().requireWrite(0, 1)
+	}
+	for _, s := range targets {
+		s.moveDirectory()
+	}
+	if restartsCell {
+		a.restartCell()
+	}
+	a.openCopy()
+	b.openCopy()
+	successor.startRun()
+	for _, s := range targets {
+		if restartsCell {
+			requireError(t, s.getCopy().ConfirmMove(), nil)
+		}
+	}
+	successor.waitForCompleteTerm().requireBlock(0, 1)
+	a.requireMembers(a, b)
+}
+
 func TestMovedCopiesKeepWorking(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []testMode{modePair, modeLog} {
 		for _, moved := range []string{"one", "both", "sole"} {
 			for _, restartsCell := range []bool{false, true} {
 				t.Run(fmt.Sprint(mode, " ", moved, " ", restartsCell), func(t *testing.T) {
-					a, b := startStoppedPair(t, mode)
-					targets, successor := []*testServer{a}, a
-					switch moved {
-					case "one":
-						successor = b
-					case "both":
-						targets = append(targets, b)
-					default:
-						a.waitForTerm().requireWrite(0, 1)
-					}
-					for _, s := range targets {
-						s.moveDirectory()
-					}
-					if restartsCell {
-						a.restartCell()
-					}
-					a.openCopy()
-					b.openCopy()
-					successor.startRun()
-					for _, s := range targets {
-						if restartsCell {
-							requireError(t, s.getCopy().ConfirmMove(), nil)
-						}
-					}
-					successor.waitForCompleteTerm().requireBlock(0, 1)
-					a.requireMembers(a, b)
+					checkMove(t, mode, moved, restartsCell)
 				})
 			}
 		}

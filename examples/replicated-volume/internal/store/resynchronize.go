@@ -70,7 +70,8 @@ func (c *volumeCopy) limitChunkWrite(ctx context.Context) (context.Context, cont
 	longContext, cancelLong := replica.WithProgressTimeout(context.WithoutCancel(shortContext), timeout+c.server.diskTimeout)
 	callContext, cancel := context.WithCancelCause(longContext)
 	context.AfterFunc(shortContext, func() {
-		for ctx.Err() == nil && c.writeMutex.waiterCount.Load() == 0 && sleep(callContext, waiterPollInterval) {
+		for ctx.Err() == nil && callContext.Err() == nil && c.writeMutex.waiterCount.Load() == 0 {
+			sleep(callContext, waiterPollInterval)
 		}
 		cancel(context.Cause(shortContext))
 	})
