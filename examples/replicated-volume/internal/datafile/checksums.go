@@ -130,7 +130,7 @@ func (c *checksumFile) readEntries(byteCount int, offset int64) ([]entry, error)
 	return entries, nil
 }
 
-// writeEntries is not durable before the next beginWrite.
+// writeEntries does not sync the file.
 func (c *checksumFile) writeEntries(entries []entry, offset int64) error {
 	encoded := make([]byte, 0, len(entries)*entrySize)
 	for _, e := range entries {
@@ -164,6 +164,11 @@ func (c *checksumFile) writeBytes(data []byte, offset int64) error {
 		data, offset = data[size:], offset+int64(size)
 	}
 	return nil
+}
+
+// commitEntries durably discards the other checksums, or a sector that returns to its old data would pass after a power loss.
+func (c *checksumFile) commitEntries(entries []entry, offset int64) error {
+	return errors.Join(c.writeEntries(entries, offset), unix.Fdatasync(int(c.file.Fd())))
 }
 
 // beginWrite durably stores entries, and counts the write.

@@ -144,17 +144,44 @@ func countCachedPages(t *testing.T, file device, size int) (count int) {
 	return count
 }
 
-// Bug 851.
-func TestDropCacheLeavesNoDataOrChecksumCached(t *testing.T) {
-	const size = cacheDropSize + sweepSize
-	f := openFile(t, t.TempDir())
+// createCachedFile skips the test on a file system whose pages cannot be evicted.
+func createCachedFile(t *testing.T, size int64) (f *File, directory string) {
+	t.Helper()
+	directory = t.TempDir()
+	f = openFile(t, directory)
 	var fileSystem unix.Statfs_t
 	requireNoError(t, unix.Fstatfs(int(f.data.Fd()), &fileSystem))
 	if fileSystem.Type == unix.TMPFS_MAGIC {
 		testenv.SkipUnlessCI(t, "tmpfs has nothing but the page cache")
 	}
-	requireNoError(t, errors.Join(f.Create(size), f.Write(fillSectors("a"), 0), f.Write(fillSectors("b"), size-SectorSize), f.DropCache()))
+	requireNoError(t, f.Create(size))
+	return f, directory
+}
+
+// Bug 851.
+func TestDropCacheLeavesNoDataOrChecksumCached(t *testing.T) {
+	const size = cacheDropSize + sweepSize
+	f, _ := createCachedFile(t, size)
+	requireNoError(t, errors.Join(f.Write(fillSectors("a"), 0), f.Write(fillSectors("b"), size-SectorSize), f.DropCache()))
 	if count := countCachedPages(t, f.data, size) + countCachedPages(t, f.checksums.file, int(getEntryOffset(size))); count > 0 {
 		t.Errorf("%d pages are cached, expected none", count)
 	}
+}
+
+// Bug 853. Linux evicts only the pages that are on the disk.
+func TestOldChecksumIsDurablyDiscardedBeforeAnswer(t *testing.T) {
+	f, directory := createCachedFile(t, testSize)
+	requireSynced := func(operation string) {
+		requireNoError(t, dropPageCache(f.checksums.file))
+		if countCachedPages(t, f.checksums.file, headerSize) > 0 {
+			t.Errorf("the checksums are not synced after %s", operation)
+		}
+	}
+	requireNoError(t, f.Write(fillSectors("a"), 0))
+	requireSynced("a write")
+	injectFaults(f).beforeWrite = func() error { return unix.EIO }
+	requireError(t, f.Write(fillSectors("b"), 0), unix.EIO.Error())
+	f = loadFile(t, directory)
+	requireData(t, f, fillSectors("a"))
+	requireSynced("the read of an interrupted write")
 }

@@ -13,10 +13,8 @@ const cacheDropSize = 16 << 20
 func (f *File) DropCache() (err error) {
 	for offset := int64(0); offset < f.Size() && err == nil; offset += cacheDropSize {
 		f.writeMutex.Lock()
-		err = unix.Fadvise(int(f.data.Fd()), offset, cacheDropSize, unix.FADV_DONTNEED)
-		if offset < getEntryOffset(f.Size()) { // A changed page stays in the cache until it is written.
-			err = errors.Join(err, unix.Fdatasync(int(f.checksums.file.Fd())), unix.Fadvise(int(f.checksums.file.Fd()), offset, cacheDropSize, unix.FADV_DONTNEED))
-		}
+		err = errors.Join(unix.Fadvise(int(f.data.Fd()), offset, cacheDropSize, unix.FADV_DONTNEED),
+			unix.Fadvise(int(f.checksums.file.Fd()), offset, cacheDropSize, unix.FADV_DONTNEED))
 		f.writeMutex.Unlock()
 	}
 	return err

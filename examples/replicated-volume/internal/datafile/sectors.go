@@ -87,7 +87,7 @@ func (f *File) readAndCommit(sectors []byte, offset int64) error {
 	if err != nil || slices.Equal(stored, actual) {
 		return err
 	}
-	return f.checksums.writeEntries(actual, offset)
+	return f.checksums.commitEntries(actual, offset)
 }
 
 // Restore overwrites the damaged sectors with data from any source, if it matches their stored checksums.
@@ -122,13 +122,10 @@ func (f *File) writeSectors(sectors []byte, offset int64) error {
 // the old and the new data. If a read error hides the old checksum, the entry stays until then, because the error may be transient.
 func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
 	committed := computeEntries(sectors)
-	pending, err := f.checksums.readEntries(len(sectors), offset)
-	acceptsNewData := err == nil
+	pending, _ := f.checksums.readEntries(len(sectors), offset) // An error gives none.
 	for index, old := range pending {
 		if previous, err := f.resolveEntry(old, offset+int64(index)*SectorSize); err == nil {
 			pending[index] = entry{current: committed[index].current, previous: previous}
-		} else {
-			acceptsNewData = false
 		}
 	}
 	if err := f.checksums.beginWrite(pending, offset); err != nil {
@@ -137,10 +134,7 @@ func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
 	if _, err := f.data.WriteAt(sectors, offset); err != nil {
 		return err
 	}
-	if !acceptsNewData {
-		return f.checksums.beginWrite(committed, offset)
-	}
-	return f.checksums.writeEntries(committed, offset)
+	return f.checksums.commitEntries(committed, offset)
 }
 
 // resolveEntry returns the checksum of stored that is valid for the sector at offset.
