@@ -11,7 +11,7 @@ The example ran one copy per process with a fixed peer, had no checksums, and ha
 | A redo log with data and checksum | One sync per write, but it doubles the bytes, and needs a replay and a limit. Not built; it is the next step for latency. |
 | Two checksums per 512 bytes | Chosen. It costs a second sync per write, and 3% of the space. |
 
-The old checksum is discarded before the write is acknowledged. If it stayed, a rollback by one write would pass.
+The old checksum is durably discarded before the write is acknowledged, which takes a third sync since bug 853. If it stayed, a rollback by one write would pass.
 
 The hash is XXH64 and not CRC-32C, because a repair accepts any copy's sector that matches, and sectors that end with their own CRC all have the same CRC.
 That repair is safe only if the checksums themselves are current, so a second file repeats their write count.

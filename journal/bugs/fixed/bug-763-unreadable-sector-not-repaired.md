@@ -6,5 +6,5 @@
 - **Fix:** A read error is reported and repaired in whole blocks, also before a client's write to a part of one. An unreadable block of checksums is replaced with entries that match no data,
   and a scrub then repairs those sectors. `write-count` is written as a whole block. The first read error turns readahead off, which would cache many blocks as a unit.
 - **Tests:** `TestUnreadableSectorOfAnyFileIsRepaired` and `TestUnreadableSectorsAreReportedAndRestored` in `datafile`, whose test disk now behaves like the page cache.
-- **Cost:** A write that is not aligned to 4 KiB first reads its blocks, as the kernel did anyway. If a write to the checksums and two reads fail, but the sync that follows succeeds,
-  up to 255 other sectors need another copy, even if the errors were transient.
+- **Cost:** A write that is not aligned to 4 KiB first reads its blocks, as the kernel did anyway. Checksums are replaced only if their block is unreadable while the disk accepts
+  a synced write (`TestOutageOfDiskDiscardsNoChecksum`). Up to 255 other sectors then need another copy, even if that block would have recovered.

@@ -5,4 +5,4 @@
 - **Cause:** Before a write, the example store keeps the sector's valid checksum beside the new one. If it could not read the sector or its entry, it guessed, and the write then failed.
 - **Fix:** Such an entry stays unchanged until the data is durable.
 - **Test:** `TestFailedWriteWithReadErrorKeepsOldChecksum` in `datafile`.
-- **Cost:** One more sync for such a write. A crash before that sync leaves the sector damaged, which was unreadable just before.
+- **Cost:** A crash in the middle of such a write leaves the sector damaged, which was unreadable just before.

@@ -145,6 +145,11 @@ func (c *checksumFile) writeBytes(data []byte, offset int64) error {
 	if !errors.Is(err, unix.EIO) {
 		return err
 	}
+	if writeCount := c.writeCount.Load(); writeCount > 0 { // The outage of a whole disk must discard no entry.
+		if err := errors.Join(c.repeatWriteCount(writeCount), c.writeCountFile.Sync()); err != nil {
+			return err
+		}
+	}
 	for len(data) > 0 {
 		start, block := offset/blockSize*blockSize, make([]byte, blockSize)
 		size := min(len(data), int(start+blockSize-offset))

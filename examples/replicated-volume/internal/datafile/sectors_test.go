@@ -195,6 +195,16 @@ func TestFailedWriteWithReadErrorKeepsOldChecksum(t *testing.T) {
 	}
 }
 
+// Bug 763. The disk works again just after the write has failed to read the checksums.
+func TestOutageOfDiskDiscardsNoChecksum(t *testing.T) {
+	f, directory := createFile(t)
+	requireNoError(t, f.Write(fillSectors("ab"), 0))
+	f.checksums.file = &faultyDevice{device: f.checksums.file, unreadableSectors: map[int64]bool{0: true}}
+	f.checksums.writeCountFile = &faultyDevice{device: f.checksums.writeCountFile, beforeWrite: func() error { return syscall.EIO }}
+	requireError(t, f.Write(fillSectors("c"), 0), syscall.EIO.Error())
+	requireData(t, loadFile(t, directory), fillSectors("ab"))
+}
+
 type failingReader struct{ device }
 
 func (failingReader) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
