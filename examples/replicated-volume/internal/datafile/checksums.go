@@ -130,7 +130,7 @@ func (c *checksumFile) readEntries(byteCount int, offset int64) ([]entry, error)
 	return entries, nil
 }
 
-// writeEntries is not durable before the next beginWrite.
+// writeEntries does not sync the file.
 func (c *checksumFile) writeEntries(entries []entry, offset int64) error {
 	encoded := make([]byte, 0, len(entries)*entrySize)
 	for _, e := range entries {
@@ -144,6 +144,11 @@ func (c *checksumFile) writeBytes(data []byte, offset int64) error {
 	_, err := c.file.WriteAt(data, offset)
 	if !errors.Is(err, unix.EIO) {
 		return err
+	}
+	if writeCount := c.writeCount.Load(); writeCount > 0 { // The outage of a whole disk must discard no entry.
+		if err := errors.Join(c.repeatWriteCount(writeCount), c.writeCountFile.Sync()); err != nil {
+			return err
+		}
 	}
 	for len(data) > 0 {
 		start, block := offset/blockSize*blockSize, make([]byte, blockSize)
@@ -164,6 +169,11 @@ func (c *checksumFile) writeBytes(data []byte, offset int64) error {
 		data, offset = data[size:], offset+int64(size)
 	}
 	return nil
+}
+
+// commitEntries durably discards the other checksums, or a sector that returns to its old data would pass after a power loss.
+func (c *checksumFile) commitEntries(entries []entry, offset int64) error {
+	return errors.Join(c.writeEntries(entries, offset), unix.Fdatasync(int(c.file.Fd())))
 }
 
 // beginWrite durably stores entries, and counts the write.
