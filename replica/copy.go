@@ -72,6 +72,7 @@ type Copy struct {
 	recentWrites  recentWrites
 	appliedWrites appliedWrites
 	servedBlocks  servedBlocks
+	pairAnswer    pairAnswer
 	version       atomic.Pointer[dataVersion]
 	// peers changes only within an update of the state.
 	peers atomic.Pointer[[]string]

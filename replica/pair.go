@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
@@ -113,6 +114,31 @@ func (c *Copy) OpenSession(ctx context.Context, token uint64) (Session, error) {
 		return Session{}, err
 	}
 	return answer.Session.addPayload(sessionPayload{Report: &answer.Report}), nil
+}
+
+// pairAnswer is the generation of a primary without replica sets, at the first write of a session.
+type pairAnswer struct {
+	mutex      sync.Mutex
+	sessionID  string
+	generation volease.Generation
+}
+
+// askPairPrimary returns a test of whether the writes of session rebuild a copy with a given set, because a primary without
+// replica sets announces no rebuild. Without an answer, they do unless the copy has a generation of that term.
+func (c *Copy) askPairPrimary(session Session) (isStale func(replicaSet) bool) {
+	a := &c.pairAnswer
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.sessionID != session.ID {
+		ctx, cancel := context.WithTimeout(context.Background(), c.host.config.PeerTimeout/promptAnswersPerTimeout)
+		defer cancel()
+		answer, err := c.sendRequest(ctx, pairServer, request{Method: methodGetReport})
+		if a.sessionID, a.generation = session.ID, answer.Report.Generation; err != nil {
+			a.generation = volease.Generation{Token: session.Token}
+		}
+	}
+	generation := a.generation
+	return func(s replicaSet) bool { return !s.hasAtLeast(generation) }
 }
 
 // AdoptGeneration answers Peer.AdoptGeneration. It stores the primary's generation and replica set (G1).

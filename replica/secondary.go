@@ -80,7 +80,8 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 		return c.markIntent(*w)
 	case payload.Report != nil: // A primary without replica sets returns the session as it got it, and states no extent.
 		c.setVersion(newDataVersion())
-		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || !s.HasGeneration })
+		isStale := c.askPairPrimary(session)
+		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || isStale(s.replicaSet) })
 	default:
 		return nil
 	}

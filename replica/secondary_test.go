@@ -6,6 +6,20 @@ import (
 	"time"
 )
 
+// Bug 856. The calls are those of a primary of 4ef5e91.
+func TestPrimaryWithoutReplicaSetsMarksOnlyStaleCopyAsRebuilding(t *testing.T) {
+	t.Parallel()
+	for primary, expected := range map[string]bool{"sole": true, "primary": false} {
+		t.Run(primary, func(t *testing.T) {
+			a, b := loadReleaseDirectories(t, modePair, primary, "secondary")
+			session, err := b.openCopy().OpenSession(t.Context(), a.openCopy().fence.Token()+1)
+			requireError(t, err, nil)
+			requireError(t, b.getCopy().ApplyWrite(session, doNothing), nil)
+			requireEqual(t, "IsRebuilding", b.getState().IsRebuilding, expected)
+		})
+	}
+}
+
 // Bug 730.
 func TestAbandonedRequestForSessionDoesNotWaitForHungDisk(t *testing.T) {
 	a, _ := createPair(t, modePair)

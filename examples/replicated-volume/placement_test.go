@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,6 +75,24 @@ func TestRemovalByOtherAddressKeepsCopy(t *testing.T) {
 	c := f.createVolume(t, "volume", f.addresses...)
 	f.requireFailure(c, "still uses the copy", "remove-copy", "[::ffff:"+strings.Replace(f.addresses[0], ":", "]:", 1))
 	c.requireValue("one", 0)
+}
+
+// Bug 854. An interrupted removal has taken the server out of the placement, and its replacement never becomes current.
+func TestRepeatedEvictionWaitsForReplacement(t *testing.T) {
+	testenv.BuildBinary(t, "cmd/volease")
+	f := startTestFleet(t, 2)
+	c := f.createVolume(t, "volume", f.addresses...)
+	mux := http.NewServeMux()
+	mux.Handle("POST /get-status", rpc.Method(func(context.Context, rpc.Message) (rpc.Message, error) {
+		return rpc.Message{Data: []byte(`{"ServerName": "replacement"}`)}, nil
+	}))
+	replacement := httptest.NewServer(mux)
+	t.Cleanup(replacement.Close)
+	placement := rpc.Placement{Servers: []string{f.addresses[0], replacement.Listener.Addr().String()}}
+	_, err := f.transport.Call(newContext(t), f.addresses[0], "set-placement", rpc.Message{Volume: c.volume.ID.String(), Token: c.getPrimary().Token, Placement: placement})
+	requireNoError(t, err)
+	f.waitForStandbys("server-1", 1)
+	requireFailure(t, testenv.StartProcess(t, f.buildVoleaseCommand("evict", "server-1", "--remove-copies", "--timeout", "5s")), "remove_copy\ttimeout")
 }
 
 // Bug 764. With their first ranks, neither the standby nor the holder would be better than the added copy.
