@@ -104,6 +104,7 @@ func TestDamagedSectorOfAnyFileIsHarmlessOrDetected(t *testing.T) {
 }
 
 func sweepFiles(t *testing.T, mode testMode) {
+	t.Helper()
 	a, expected, expectedToken := createSoleCopy(t, mode)
 	paths, err := filepath.Glob(filepath.Join(a.directory, "*"))
 	requireError(t, err, nil)
