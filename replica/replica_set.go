@@ -7,7 +7,10 @@ import (
 	"github.com/jinhae-cloud/volease"
 )
 
-// CopyID identifies one copy of a volume. It is random, and is drawn when an empty directory is opened.
+// maxHistoryLength limits replicaSet.History.
+const maxHistoryLength = 16
+
+// CopyID identifies one copy of a volume. It is random, and is drawn when an empty or a copied directory is opened.
 type CopyID string
 
 // replicaSet is a generation with the copies that may have it. Its methods are the rules G1 and G4, without I/O.
@@ -18,6 +21,8 @@ type replicaSet struct {
 	// Members is sorted.
 	Members   []CopyID         `json:"members,omitzero"`
 	Anonymous anonymousMembers `json:"anonymous,omitzero"`
+	// History has the tokens of the last generations before Generation, in ascending order.
+	History []uint64 `json:"history,omitzero"`
 }
 
 // anonymousMembers are members whose IDs are unknown: the other copy of a directory of format 1, or the other first
@@ -26,6 +31,14 @@ type replicaSet struct {
 type anonymousMembers struct {
 	Count         int                `json:"count"`
 	MinGeneration volease.Generation `json:"min_generation"`
+}
+
+// countFirstCopies returns the number of other first copies, which Copy.Initialize may have underestimated, or 0 once they are known.
+func (a anonymousMembers) countFirstCopies() int {
+	if a.MinGeneration != (volease.Generation{}) {
+		return 0
+	}
+	return a.Count
 }
 
 func sortMembers(lists ...[]CopyID) []CopyID {
@@ -48,12 +61,22 @@ func (s replicaSet) hasAtLeast(generation volease.Generation) bool {
 
 // beginAdvance returns what the holder with token stores before it publishes: a new generation with the union (G1, step 2).
 func (s replicaSet) beginAdvance(token uint64, target []CopyID) replicaSet {
-	return replicaSet{HasGeneration: true, Generation: s.Generation.Next(token), Members: sortMembers(s.Members, target), Anonymous: s.Anonymous}
+	next := replicaSet{HasGeneration: true, Generation: s.Generation.Next(token), Members: sortMembers(s.Members, target), Anonymous: s.Anonymous}
+	if next.History = s.History; token != s.Generation.Token {
+		next.History = append(slices.Clip(s.History[max(0, len(s.History)+1-maxHistoryLength):]), s.Generation.Token)
+	}
+	return next
 }
 
 // finishAdvance returns what the holder stores after it has published (G1, step 4).
 func (s replicaSet) finishAdvance(target []CopyID) replicaSet {
-	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target}
+	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target, History: s.History}
+}
+
+// hasSkippedTerm reports whether the generation of s provably descends from none that the term with token has created.
+func (s replicaSet) hasSkippedTerm(token uint64) bool {
+	tokens := append(slices.Clip(s.History), s.Generation.Token)
+	return token > tokens[0] && !slices.Contains(tokens, token)
 }
 
 // mergeSet returns what a recipient stores: the higher generation and, for equal ones, the smaller set (G1).
