@@ -17,7 +17,8 @@
 //   - data is the raw volume, and one nonzero byte whose absence reveals a truncation. Only it may be a symbolic link.
 //     The command promote imports a directory that has only a raw image of that name.
 //   - data.checksums has the number of writes, and two 64-bit checksums for each sector of 512 bytes.
-//   - write-count has the number of writes again, which reveals a rollback of the checksums.
+//   - write-count has the number of writes again, which reveals a rollback of the checksums, and a bitmap of the
+//     written sectors, which reveals zeroed checksums.
 //   - data.size and data.identity have the size, inode number and creation time that data must have.
 //   - data.failed has the reason for which the copy must not start again.
 //   - placement.json names the servers that should have a copy. Their order gives the ranks.

@@ -95,7 +95,7 @@ func (c *checksumFile) load() (exists bool, err error) {
 // reset durably replaces the checksums with those of size bytes: the content of data, and zeros after its end.
 func (c *checksumFile) reset(data io.Reader, size int64) error {
 	c.writeCount.Store(0)
-	if err := errors.Join(c.file.Truncate(0), c.file.Truncate(getEntryOffset(size)), c.writeBytes(encodeHeader(0), 0)); err != nil {
+	if err := errors.Join(c.clearWrittenBitmap(), c.file.Truncate(0), c.file.Truncate(getEntryOffset(size)), c.writeBytes(encodeHeader(0), 0)); err != nil {
 		return err
 	}
 	buffer := make([]byte, 128*SectorSize)
@@ -127,6 +127,7 @@ func (c *checksumFile) readEntries(byteCount int, offset int64) ([]entry, error)
 		entries[index] = entry{binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:])}
 		encoded = encoded[entrySize:]
 	}
+	c.interpretEntries(entries, offset)
 	return entries, nil
 }
 
@@ -134,6 +135,9 @@ func (c *checksumFile) readEntries(byteCount int, offset int64) ([]entry, error)
 func (c *checksumFile) writeEntries(entries []entry, offset int64) error {
 	encoded := make([]byte, 0, len(entries)*entrySize)
 	for _, e := range entries {
+		if e == (entry{}) {
+			e = storedZeroEntry
+		}
 		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, e.current), e.previous)
 	}
 	return c.writeBytes(encoded, getEntryOffset(offset))
@@ -173,7 +177,11 @@ func (c *checksumFile) writeBytes(data []byte, offset int64) error {
 
 // commitEntries durably discards the other checksums, or a sector that returns to its old data would pass after a power loss.
 func (c *checksumFile) commitEntries(entries []entry, offset int64) error {
-	return errors.Join(c.writeEntries(entries, offset), unix.Fdatasync(int(c.file.Fd())))
+	err := errors.Join(c.writeEntries(entries, offset), unix.Fdatasync(int(c.file.Fd())))
+	if err == nil {
+		c.markWritten(entries, offset)
+	}
+	return err
 }
 
 // beginWrite durably stores entries, and counts the write.

@@ -185,3 +185,28 @@ func TestOldChecksumIsDurablyDiscardedBeforeAnswer(t *testing.T) {
 	requireData(t, f, fillSectors("a"))
 	requireSynced("the read of an interrupted write")
 }
+
+// Bug 857.
+func TestZeroedSectorWithZeroedChecksumIsDamaged(t *testing.T) {
+	const offset = sweepSize / 2
+	for _, losesBitmap := range []bool{false, true} {
+		directory, content := createFilledFile(t)
+		f := loadFile(t, directory)
+		if losesBitmap { // As after a power loss, or in a directory of an earlier release.
+			requireNoError(t, errors.Join(f.checksums.writeCountFile.Truncate(headerSize), f.Verify(make([]byte, sweepSize), 0)))
+		}
+		_, dataError := f.data.WriteAt(make([]byte, SectorSize), offset)
+		_, checksumError := f.checksums.file.WriteAt(make([]byte, entrySize), getEntryOffset(offset))
+		requireNoError(t, errors.Join(dataError, checksumError))
+		requireError(t, f.Read(make([]byte, SectorSize), offset), ErrChecksum.Error())
+		requireRepair(t, f, content, "two zeroed sectors")
+		requireNoError(t, f.Write(make([]byte, SectorSize), 0))
+		requireData(t, loadFile(t, directory), make([]byte, SectorSize))
+	}
+}
+
+func TestResizedVolumeHasNoWrittenSector(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, errors.Join(f.Write(fillSectors("a"), 0), f.Write(make([]byte, SectorSize), 0), f.SetSize(2*testSize)))
+	requireData(t, f, make([]byte, testSize))
+}

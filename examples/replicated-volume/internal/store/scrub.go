@@ -86,7 +86,7 @@ func (c *volumeCopy) scrubData(ctx context.Context) {
 
 // scrubChunk asks the primary, which may be this copy, to rewrite a damaged chunk.
 func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64) error {
-	err := c.data.Read(buffer, offset)
+	err := c.data.Verify(buffer, offset)
 	if _, isDamage := errors.AsType[*datafile.DamageError](err); !isDamage {
 		return err
 	}
