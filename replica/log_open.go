@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -83,10 +84,11 @@ func loadLogFile(file diskFile) (*logFile, logValues, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; if the disk cannot be repaired, delete the file and empty the directories of its copies, which their primaries then rebuild", err)
 	}
-	if err := atomicfile.WriteStream(file.Name(), 0o600, func(writer io.Writer) error { return writeNewLog(writer, values) }); err != nil {
-		return nil, nil, err
+	replacement, err := atomicfile.PrepareReplacement(file.Name(), 0o600, func(writer io.Writer) error { return writeNewLog(writer, values) })
+	if err == nil {
+		err = replacement.Commit()
 	}
-	return nil, nil, errLogReplaced
+	return nil, nil, cmp.Or(err, errLogReplaced)
 }
 
 // readFirstFormat accepts an empty file. If that is a truncated one, each of its copies refuses to open.
