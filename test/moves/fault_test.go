@@ -192,6 +192,7 @@ func TestRandomMovesAndFailedDisks(t *testing.T) { runRandomMoves(t, randomSeedC
 
 // runRandomMoves requires only safety while the faults last. The testbed checks every grant and every answer of a watch.
 func runRandomMoves(t *testing.T, seedCount int, failsDisks bool) {
+	t.Helper()
 	t.Parallel()
 	if testing.Short() {
 		seedCount = 2

@@ -90,6 +90,8 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeConsensusMutant("M3 trusted key", "acceptor", "!request.isSignedBy(trusted)", "false", "untrusted key"),
 		makeConsensusMutant("M3 signed proposal", "tally", " && accepted.isSignedBy(t.proposer.TrustedKeys)", "", `"forged"`),
 		makeMutant("M4 restart wait", "consensus/drain", "now >= d.pending[0].deadline", "true", "TestHolderWithOldMapStops", "two holders"),
+		makePackageMutant("M4 only a stored map is drained", "node/acceptornode", "maps", "stored.Version < drained.Version", "false", "TestMapIsEnforcedBefore", "is drained"),
+		makePackageMutant("M3 reply follows the write", "node/acceptornode", "maps", "return n.syncState(ctx)", "return nil", "TestVoteIsNotRevealed", "without a write"),
 		makeConsensusMutant("M5 check before a commit", "proposer", "CheckTransition(base, proposal.Next, proposal.Drained)", "error(nil)", "without a joint"),
 		makeConsensusMutant("M5 one step", "transition", "from.IsJoint() == to.IsJoint()", "false", "change the new set"),
 		makeConsensusMutant("M5 one of both sets", "transition", "!slices.Equal(from.NextMembers, to.Members)", "false", "third set"),

@@ -12,12 +12,14 @@ import (
 )
 
 func (c *testCluster) newServerClient(t *testing.T, name string) Client {
+	t.Helper()
 	keys, err := c.client.Keyring.DeriveServer(name)
 	requireNoError(t, err)
 	return Client{Keyring: keys}
 }
 
 func (c *testCluster) newReaderClient(t *testing.T, name string) Client {
+	t.Helper()
 	keys, err := c.client.Keyring.DeriveReader(keyring.ComputeReaderID(name))
 	requireNoError(t, err)
 	return Client{Keyring: keys}
@@ -25,6 +27,7 @@ func (c *testCluster) newReaderClient(t *testing.T, name string) Client {
 
 // startDenyingServer serves a map that denies the server "denied".
 func (c *testCluster) startDenyingServer(t *testing.T) (address string, handler *Handler) {
+	t.Helper()
 	m, err := c.versions[1].Map.DeriveNext(func(next *placement.Map) { next.DeniedServers = []string{"denied"} })
 	requireNoError(t, err)
 	c.versions[2] = SignedMap{Map: m}
