@@ -103,6 +103,24 @@ func TestWatchFromPartitionIsPromptAfterIt(t *testing.T) {
 	testenv.ExpectFailure(t, 870, c.checkHandoverDelays())
 }
 
+// Linux's connection tracking forgets a UDP flow with one exchange after 30 s, and then drops the pushes.
+func TestIdleWatchKeepsFlowsOpen(t *testing.T) {
+	const flowTimeout = 30 * time.Second
+	c := newWatchedCell(t)
+	var err error
+	for range 4 {
+		sent := c.Capture(from(c.vm), isLookupClass)
+		for range flowTimeout / renewInterval {
+			c.vm.Submit(func(now clock.Instant) { c.vm.Engine.ProbePaths(now) })
+			c.RunFor(renewInterval)
+		}
+		if slices.ContainsFunc(c.members, func(member *testbed.Acceptor) bool { return !slices.ContainsFunc(sent.Packets, to(member)) }) {
+			err = fmt.Errorf("the watcher sent one of its members nothing for %s", flowTimeout)
+		}
+	}
+	testenv.ExpectFailure(t, 871, err)
+}
+
 // checkHandoverDelays hands the lease over at several phases of the relay's rounds.
 func (c *watchedCell) checkHandoverDelays() error {
 	var longest time.Duration

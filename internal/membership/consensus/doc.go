@@ -5,8 +5,8 @@
 //   - At most one map of each version is signed (M3).
 //   - [Proposer.Commit] proposes only maps that pass [CheckTransition], whatever its caller's policy is.
 //
-// An acceptor passes one request or map at a time to its [State], and syncs a changed State before it replies or
-// enforces the map. It never reuses a directory ID after it may have lost a write (M1).
+// An acceptor passes one request or map at a time to its [State], and syncs a changed State before it
+// replies. It never reuses a directory ID after it may have lost a write (M1).
 //
 // The package has no sockets, goroutines, clock reads or global randomness.
 //
