@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func buildPodTopology(servedBy map[string]string, pods ...string) (topology Topology) {
@@ -54,4 +57,19 @@ func TestDerivedIDsEqualThoseOfEarlierRelease(t *testing.T) {
 			t.Errorf("locations %s: DeriveVolumeID = %v, %v; expected %s", list, id, err, expected)
 		}
 	}
+}
+
+// Release d0ca6e42 gave a key for the served pod pb the ID of the serving pod pa.
+func TestKeyOfEarlierReleaseKeepsItsIDAfterPodGainsAcceptors(t *testing.T) {
+	m := mustBuildMap(t, buildPodTopology(map[string]string{"pb": "pa"}, "pa", "pc"))
+	first, err := m.DeriveVolumeID("disk", []string{"pa"}, "key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m = mustPlanMap(t, m, buildPodTopology(nil, "pa", "pb", "pc"))
+	var secondID error
+	if id, err := m.DeriveVolumeID("disk", []string{"pb/r1"}, "key"); err == nil && id != first {
+		secondID = fmt.Errorf("the ID is %v, expected %v or an error", id, first)
+	}
+	testenv.ExpectFailure(t, 840, secondID)
 }
