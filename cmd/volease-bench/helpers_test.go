@@ -24,7 +24,8 @@ type benchRun struct {
 	t                                     *testing.T
 	binary, scenarioPath, outputDirectory string
 	// prefix is the command under which the run starts, if any.
-	prefix []string
+	prefix      []string
+	isSimulated bool
 }
 
 // newBenchRun writes a scenario that consists of testdata/base.yaml and addition. The nodes write their
@@ -32,7 +33,7 @@ type benchRun struct {
 func newBenchRun(t *testing.T, addition string) *benchRun {
 	t.Helper()
 	directory := testenv.CreateMemoryDirectory(t)
-	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), nil}
+	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), nil, false}
 	if err := os.WriteFile(run.scenarioPath, []byte(readFile(t, "testdata/base.yaml")+addition), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -50,11 +51,24 @@ func (r *benchRun) startCommand(arguments ...string) *testenv.Process {
 	return testenv.StartProcess(r.t, exec.Command(argv[0], argv[1:]...))
 }
 
-// finish waits for process to exit with expectedCode and returns the report. Unless testenv.JudgesTiming, it judges only
-// safety and ends the test, because all counts of a report depend on the scenario's fixed instants.
+// finish is waitForReport for a test whose further checks depend on the scenario's fixed instants.
 func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Report {
 	r.t.Helper()
-	judgesOnlySafety := !testenv.JudgesTiming && expectedCode == exitPromisesHeld
+	report := r.waitForReport(process, expectedCode)
+	if r.judgesOnlySafety(expectedCode) {
+		r.t.Skip("the ordinary build judges the rest")
+	}
+	return report
+}
+
+func (r *benchRun) judgesOnlySafety(expectedCode int) bool {
+	return !testenv.JudgesTiming && !r.isSimulated && expectedCode == exitPromisesHeld
+}
+
+// waitForReport waits for process to exit with expectedCode.
+func (r *benchRun) waitForReport(process *testenv.Process, expectedCode int) checker.Report {
+	r.t.Helper()
+	judgesOnlySafety := r.judgesOnlySafety(expectedCode)
 	if code := process.WaitForExit(runTimeout); code != expectedCode && (!judgesOnlySafety || code != exitViolation) {
 		r.t.Fatalf("exit code is %d, expected %d", code, expectedCode)
 	}
@@ -65,7 +79,6 @@ func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Re
 	r.t.Logf("handover_ms %v, takeover_lag_ms %v, suspension_ms %v, lookup_ms %v", report.HandoverMs, report.TakeoverLagMs, report.SuspensionMs, report.LookupMs)
 	if judgesOnlySafety {
 		r.checkSafety(report)
-		r.t.Skip("the ordinary build judges the rest")
 	}
 	return report
 }

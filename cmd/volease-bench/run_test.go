@@ -217,6 +217,7 @@ events:
   - {at: 6, do: rebalance, hosts: a/p0/r1}
   - {at: 7.5, do: drain, hosts: a/p0/r0}
 `)
+			run.isSimulated = mode == "sim"
 			report := run.finish(run.startCommand("run", run.scenarioPath, "--mode", mode, "--out", run.outputDirectory), exitPromisesHeld)
 			t.Logf("rebalance_s %v", report.Figures["rebalance_s"])
 			crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]

@@ -99,7 +99,7 @@ func TestNodesWriteNoFile(t *testing.T) {
 	}
 	tracePrefix := filepath.Join(testenv.CreateMemoryDirectory(t), "thread")
 	run.prefix = []string{strace, "-ff", "-o", tracePrefix, "--seccomp-bpf", "-y", "-s", "16", "-e", "signal=none", "-e", "trace=" + tracedCalls}
-	report := run.finish(run.start(), exitPromisesHeld)
+	report := run.waitForReport(run.start(), exitPromisesHeld)
 
 	paths, err := filepath.Glob(tracePrefix + ".*")
 	if err != nil {

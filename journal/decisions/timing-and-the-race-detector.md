@@ -27,3 +27,8 @@ Each row is one run with `-race -short` on 2 CPUs, at three to six times the den
 
 The two rows of `cmd/volease-bench` are not comparable: with 12, five of its runs could not even start their clusters or be judged. The two remaining failures were lookups that were unknown
 for a second, and a token that had changed with a lost lease. The test's own lookup and the token are guarded too now. A `volease lookup` of a starved server can still fail a runbook.
+
+## Check
+
+A tester (a model) who had not written the change found that CI still judges every deadline as strictly, and that the race detector's build keeps the checks of overlaps, token order and stale lookups.
+That build had also lost P8's check and a simulated case, which are restored. It still omits the scenario tests' own counts, and every error of a timed trial, such as a failed `Transfer`.

@@ -83,7 +83,8 @@ func TestVolumesMoveUnderLoadAndOutliveTheirPod(t *testing.T) {
 	f.killAcceptors("p0r0", "p0r1", "p0r2", "p0r3", "p0r4")
 	ctx, cancel := context.WithTimeout(t.Context(), grantLimit)
 	defer cancel()
-	if holder, err := f.openClient("v2", "lookup.yaml", "p1/r0", nil).Lookup(ctx, keptID); err != nil || (holder.Token != kept.Token() && (testenv.JudgesTiming || kept.IsHeld())) {
+	if holder, err := f.openClient("v2", "lookup.yaml", "p1/r0", nil).Lookup(ctx, keptID); err != nil || holder.Token < kept.Token() ||
+		(holder.Token > kept.Token() && (testenv.JudgesTiming || kept.IsHeld())) {
 		t.Errorf("a new client finds the token %d with the error %v, expected %d", holder.Token, err, kept.Token())
 	}
 	if _, err := f.openClient("s3", "server.yaml", "p1/r0", nil).TryAcquire(ctx, keptID); !errors.Is(err, volease.ErrHeld) {
