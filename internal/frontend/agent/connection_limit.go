@@ -2,16 +2,29 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"io"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 )
 
+// clientKey identifies a process on the Unix socket, or a host on TCP.
+type clientKey struct {
+	process processKey
+	host    netip.Addr
+}
+
+// clientUsage counts the connections of one client.
+type clientUsage struct {
+	key             clientKey
+	connectionCount int
+}
+
 // connectionUsage describes how one connection is used. The limiter's mutex protects its fields.
 type connectionUsage struct {
 	socket              io.Closer
+	client              *clientUsage
 	runningRequestCount int
 	// activeAt is when the connection was opened, or when a request last began or ended.
 	activeAt time.Time
@@ -43,68 +56,85 @@ func (u *connectionUsage) getEvictionClass(now time.Time) evictionClass {
 	return classIdle
 }
 
-// connectionLimiter bounds the connections of one listener. At the limit it closes an old connection,
-// because a client that waited behind leaked connections would lose its leases.
+// connectionLimiter bounds the connections of one listener. It never waits, because a client behind
+// another one's connections would lose its leases.
 type connectionLimiter struct {
 	maxCount int
 	logger   *slog.Logger
 
 	mutex       sync.Mutex
 	connections map[*connectionUsage]struct{}
+	clients     map[clientKey]*clientUsage
 }
 
 func newConnectionLimiter(maxCount int, logger *slog.Logger) *connectionLimiter {
-	return &connectionLimiter{maxCount: maxCount, logger: logger, connections: map[*connectionUsage]struct{}{}}
+	return &connectionLimiter{maxCount: maxCount, logger: logger, connections: map[*connectionUsage]struct{}{}, clients: map[clientKey]*clientUsage{}}
 }
 
-// admitConnection waits while all connections are protected, or until ctx ends. Only the listener's
-// goroutine calls it.
-func (l *connectionLimiter) admitConnection(ctx context.Context, socket io.Closer) *connectionUsage {
-	for ctx.Err() == nil {
-		evicted, hasCapacity := l.freeCapacity()
-		if evicted != nil {
-			l.logger.Warn("closed an old API connection to admit a new one", "connection_limit", l.maxCount)
-			_ = evicted.socket.Close() // Its client may have closed it.
-		}
-		if hasCapacity {
-			break
-		}
-		time.Sleep(minEvictionAge / 10)
+// admitConnection closes one connection if the limit is exceeded, which may be socket.
+func (l *connectionLimiter) admitConnection(socket io.Closer, key clientKey) *connectionUsage {
+	added, evicted := l.addConnection(socket, key)
+	switch evicted {
+	case nil:
+		return added
+	case added:
+		l.logger.Warn("refused an API connection", "connection_limit", l.maxCount, "client_pid", key.process.pid)
+	default:
+		l.logger.Warn("closed an old API connection to admit a new one", "connection_limit", l.maxCount)
 	}
-	usage := &connectionUsage{socket: socket, activeAt: time.Now()}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.connections[usage] = struct{}{}
-	return usage
+	_ = evicted.socket.Close() // Its client may have closed it.
+	return added
 }
 
-// freeCapacity removes the least recently active connection of the lowest class, if the limit is reached.
-func (l *connectionLimiter) freeCapacity() (evicted *connectionUsage, hasCapacity bool) {
+func (l *connectionLimiter) addConnection(socket io.Closer, key clientKey) (added, evicted *connectionUsage) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.connections) < l.maxCount {
-		return nil, true
+	if l.clients[key] == nil {
+		l.clients[key] = &clientUsage{key: key}
 	}
-	now := time.Now()
-	lowestClass := classProtected
+	added = &connectionUsage{socket: socket, client: l.clients[key], activeAt: time.Now()}
+	added.client.connectionCount++
+	l.connections[added] = struct{}{}
+	if len(l.connections) > l.maxCount {
+		evicted = l.selectEviction(added)
+		l.deleteConnection(evicted)
+	}
+	return added, evicted
+}
+
+// selectEviction returns an idle connection without leases, or else one of the client that has the most: the least recently
+// active of the lowest class. A protected connection yields only to a client that has fewer.
+func (l *connectionLimiter) selectEviction(added *connectionUsage) *connectionUsage {
+	selected, selectedClass := added, classProtected
 	for usage := range l.connections {
-		class := usage.getEvictionClass(now)
-		if evicted == nil || cmp.Or(cmp.Compare(class, lowestClass), usage.activeAt.Compare(evicted.activeAt)) < 0 {
-			evicted = usage
-			lowestClass = class
+		class := usage.getEvictionClass(added.activeAt)
+		if class == classProtected && usage.client.connectionCount <= added.client.connectionCount {
+			continue
+		}
+		order := cmp.Compare(class, selectedClass)
+		if class != classIdle && selectedClass != classIdle {
+			order = cmp.Or(cmp.Compare(selected.client.connectionCount, usage.client.connectionCount), order)
+		}
+		if order < 0 || order == 0 && usage.activeAt.Before(selected.activeAt) {
+			selected, selectedClass = usage, class
 		}
 	}
-	if lowestClass == classProtected {
-		return nil, false
-	}
-	delete(l.connections, evicted)
-	return evicted, true
+	return selected
 }
 
 func (l *connectionLimiter) removeConnection(usage *connectionUsage) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if _, isCounted := l.connections[usage]; isCounted {
+		l.deleteConnection(usage)
+	}
+}
+
+func (l *connectionLimiter) deleteConnection(usage *connectionUsage) {
 	delete(l.connections, usage)
+	if usage.client.connectionCount--; usage.client.connectionCount == 0 {
+		delete(l.clients, usage.client.key)
+	}
 }
 
 func (l *connectionLimiter) beginRequest(usage *connectionUsage, concernsLeases bool) {

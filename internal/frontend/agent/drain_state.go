@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"maps"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -56,7 +55,11 @@ func (t *table) endDrain() {
 		t.drain.cancel(errResumed)
 		t.drain = nil
 		t.acquirer.setConfirming(true)
-		maps.DeleteFunc(t.handovers, func(volume volease.VolumeID, _ handover) bool { return !t.isReliedOn(volume) })
+		for volume := range iterateMap(t, t.handovers) {
+			if !t.isDraining() && !t.isReliedOn(volume) {
+				delete(t.handovers, volume)
+			}
+		}
 	}
 }
 
@@ -74,15 +77,17 @@ type drainWork struct {
 func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work drainWork) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if ctx.Err() != nil {
-		return work
-	}
-	for _, c := range t.byID {
-		if c.lease == nil && !t.isReliedOn(c.volume) && !t.isSuspensionPending(c) {
+	for _, c := range iterateMap(t, t.byID) {
+		if ctx.Err() == nil && c.lease == nil && !t.isReliedOn(c.volume) && !t.isSuspensionPending(c) {
 			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
 		}
 	}
-	for _, c := range t.byVolume {
+	if ctx.Err() != nil {
+		return work
+	}
+	// A claim that finishes during the loops can leave a handover that they skip.
+	finishedCount := t.finishedCount
+	for _, c := range iterateMap(t, t.byVolume) {
 		switch {
 		case c.lease == nil || c.hasEnded():
 		case !checked[c]:
@@ -92,12 +97,12 @@ func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work
 			work.keptVolumes = append(work.keptVolumes, c.volume.String())
 		}
 	}
-	for volume, pending := range t.handovers {
+	for volume, pending := range iterateMap(t, t.handovers) {
 		if c := t.byVolume[volume]; c == nil || c.lease == nil {
 			work.handovers = append(work.handovers, pending.Handover)
 		}
 	}
-	work.isComplete = len(work.keptVolumes) == len(t.byVolume) && len(work.handovers) == 0
+	work.isComplete = len(work.keptVolumes) == len(t.byVolume) && len(work.handovers) == 0 && t.finishedCount == finishedCount && ctx.Err() == nil
 	return work
 }
 
@@ -105,7 +110,7 @@ func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work
 func (t *table) addHandovers(confirmed []volease.Handover) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, added := range confirmed {
+	for _, added := range iterateSlice(t, confirmed) {
 		if c := t.byVolume[added.ID]; c != nil && c.lease == nil {
 			t.handovers[added.ID] = handover{added, t.readRawTime()}
 		}
@@ -130,7 +135,7 @@ func (t *table) recordHandover(c *claim) {
 func (t *table) updateHandovers(ctx context.Context, checked, pending []volease.Handover) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, before := range checked {
+	for _, before := range iterateSlice(t, checked) {
 		isCurrent := ctx.Err() == nil && t.handovers[before.ID].Handover == before
 		if isCurrent {
 			delete(t.handovers, before.ID)
@@ -147,9 +152,11 @@ func (t *table) updateHandovers(ctx context.Context, checked, pending []volease.
 // forgetUnclaimedHandovers bounds table.handovers outside a drain. A client that has not acquired a volume again is no
 // longer its standby.
 func (t *table) forgetUnclaimedHandovers(now rawTime) {
-	maps.DeleteFunc(t.handovers, func(volume volease.VolumeID, pending handover) bool {
-		return !t.isDraining() && now-pending.recordedAt >= volease.ConfirmationLifetime && t.byVolume[volume] == nil
-	})
+	for volume, pending := range iterateMap(t, t.handovers) {
+		if !t.isDraining() && now-pending.recordedAt >= volease.ConfirmationLifetime && t.byVolume[volume] == nil {
+			delete(t.handovers, volume)
+		}
+	}
 }
 
 // beginShutdown refuses further acquisitions for good, stops all claims and returns them.

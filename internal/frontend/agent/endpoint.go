@@ -28,6 +28,20 @@ type peerKey struct{}
 
 func getPeer(ctx context.Context) *peer { return ctx.Value(peerKey{}).(*peer) }
 
+// identifyClient returns the same key for all processes outside the agent's PID namespace before Linux 6.9.
+func (p *peer) identifyClient() clientKey {
+	if address, isTCP := p.socket.RemoteAddr().(*net.TCPAddr); isTCP {
+		return clientKey{host: address.AddrPort().Addr()}
+	}
+	if p.pid == 0 {
+		if opened, err := openPeerProcess(p.socket, p.pid); err == nil {
+			_ = opened.pidfd.Close() // Nothing was written.
+			return clientKey{process: opened.key}
+		}
+	}
+	return clientKey{process: processKey{pid: p.pid}}
+}
+
 // endpoint tracks the connections of one listener.
 type endpoint struct {
 	table   *table
@@ -70,7 +84,7 @@ func (e *endpoint) addPeer(ctx context.Context, socket net.Conn) context.Context
 		transport = secured.NetConn() // Closing a tls.Conn can block on a write.
 	}
 	added := &peer{socket: socket, pid: getPeerPID(socket), connection: &connection{}}
-	added.usage = e.limiter.admitConnection(ctx, transport)
+	added.usage = e.limiter.admitConnection(transport, added.identifyClient())
 	e.peers.Store(socket, added)
 	return context.WithValue(ctx, peerKey{}, added)
 }

@@ -54,9 +54,11 @@ func (a *Agent) Heartbeat(ctx context.Context, request *voleasev1.HeartbeatReque
 
 func (a *Agent) runSessionSweeps(ctx context.Context) {
 	for {
-		endedCount, delay := a.table.sweepSessions()
-		if endedCount > 0 {
-			a.config.Logger.Warn("released leases after session timeout", "lease_count", endedCount)
+		ended, delay := a.table.sweepSessions()
+		for _, s := range ended {
+			a.goroutines.Go(func() { // A large session must not delay the timeouts of the others.
+				a.config.Logger.Warn("released leases after session timeout", "lease_count", a.table.releaseSession(s))
+			})
 		}
 		select {
 		case <-time.After(delay):
@@ -73,7 +75,7 @@ func (t *table) openSession(id uint64) (*session, error) {
 		if len(t.sessions) >= maxSessionCount {
 			return nil, fmt.Errorf("%w: the limit is %d", errTooManySessions, maxSessionCount)
 		}
-		t.sessions[id] = newSession(t.liveness, t.readRawTime())
+		t.sessions[id] = newSession(t.liveness, t.mutex, t.readRawTime())
 	}
 	return t.sessions[id], nil
 }
@@ -93,18 +95,18 @@ func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
 func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.HeartbeatResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s.runningCallCount--
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	s.answeredAt = now
 	timeLeft := s.extendDeadline(gracePeriod, gracePeriod/2)
+	s.runningCallCount-- // extendDeadline unlocks the mutex, and s must not time out then.
 	return &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
 }
 
-// sweepSessions ends the sessions that have timed out. It returns the number of their claims, and the time until the next sweep is due.
+// sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
 //
 // The timeouts begin anew after a lapse or a late sweep. Both mean a stall or an overload, which can have held up
 // the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
-func (t *table) sweepSessions() (endedCount int, delay time.Duration) {
+func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
@@ -122,14 +124,25 @@ func (t *table) sweepSessions() (endedCount int, delay time.Duration) {
 			delay = min(delay, dueAt-now)
 		default:
 			delete(t.sessions, id)
-			endedCount += len(s.claims)
-			for c := range s.claims {
-				t.releaseFailedClaim(c, voleasev1.Reason_REASON_SESSION_TIMEOUT)
+			s.isTimedOut = true
+			if len(s.claims) > 0 {
+				t.timeoutCount += uint64(len(s.claims))
+				ended = append(ended, s)
 			}
 		}
 	}
-	t.timeoutCount += uint64(endedCount)
 	delay = max(delay, minKeepAliveDelay)
 	t.sessionSweep.livenessEpoch, t.sessionSweep.dueAt = liveness.Epoch, t.readRawTime()+delay
-	return endedCount, delay
+	return ended, delay
+}
+
+// releaseSession ends the claims of s, which has timed out and so gets no further ones.
+func (t *table) releaseSession(s *session) (claimCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	claimCount = len(s.claims)
+	for c := range iterateMap(t, s.claims) {
+		t.releaseIfClientFailed(c)
+	}
+	return claimCount
 }

@@ -19,7 +19,7 @@ const (
 	maxRunningRequestBytes = 32 << 20
 	quotaExemptBytes       = 16 << 10
 	maxHeaderBytes         = 16 << 10
-	// maxLeaseCount includes standbys, and ended leases that no client was told about yet.
+	// maxLeaseCount includes standbys. Ended leases that no client was told about yet are kept only below it.
 	maxLeaseCount = 200_000
 	// maxLookupCount bounds the volumes in all running Lookup and Watch calls.
 	maxLookupCount     = 500_000

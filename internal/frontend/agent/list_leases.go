@@ -42,7 +42,7 @@ func (t *table) listClaims() []*claim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	claims := make([]*claim, 0, len(t.byID))
-	for _, c := range t.byID {
+	for _, c := range iterateMap(t, t.byID) {
 		if !c.hasEnded() {
 			claims = append(claims, c)
 		}
@@ -55,7 +55,7 @@ func (t *table) describeClaims(claims []*claim) (leases []*voleasev1.ListedLease
 	leases = make([]*voleasev1.ListedLease, 0, len(claims))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, c := range claims {
+	for index, c := range iterateSlice(t, claims) {
 		if c.hasEnded() {
 			continue
 		}

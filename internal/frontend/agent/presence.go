@@ -59,7 +59,7 @@ func (t *table) recordCancellation(claims []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.readRawTime()
-	for _, c := range claims {
+	for _, c := range iterateSlice(t, claims) {
 		c.runningCallCount--
 		if c.lastCaller.isWaiting {
 			c.cancelledAt = now
@@ -84,7 +84,7 @@ func (t *table) suspendClaim(c *claim) {
 	// A delayed Transfer may name any version that the ID has had.
 	replacement.isSuspended, replacement.version = true, c.version
 	replacement.sequenceNumber = c.sequenceNumber
-	t.byID[c.id] = replacement
+	t.byID[c.id], t.suspendedByID[c.id] = replacement, replacement
 	c.session.addClaim(replacement)
 	t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 }

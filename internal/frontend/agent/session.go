@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"maps"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
@@ -20,6 +22,9 @@ type livenessSource interface {
 // next one only when it is valid again. The table's mutex protects all fields.
 type session struct {
 	liveness livenessSource
+	mutex    sync.Locker
+	// scans holds the functions of the running calls of scanClaims.
+	scans map[*claimVisitor]struct{}
 	// claims holds the claims that have not ended.
 	claims map[*claim]struct{}
 	epoch  uint64
@@ -30,6 +35,7 @@ type session struct {
 	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
 	answeredAt       rawTime
 	runningCallCount int
+	isTimedOut       bool
 }
 
 // promise is the latest deadline that a lease was given in an epoch.
@@ -38,13 +44,15 @@ type promise struct {
 	deadline volease.Instant
 }
 
-func newSession(liveness livenessSource, now rawTime) *session {
-	s := &session{liveness: liveness, claims: map[*claim]struct{}{}, answeredAt: now}
+func newSession(liveness livenessSource, mutex sync.Locker, now rawTime) *session {
+	s := &session{liveness: liveness, mutex: mutex, scans: map[*claimVisitor]struct{}{}, claims: map[*claim]struct{}{}, answeredAt: now}
 	s.beginEpoch()
 	return s
 }
 
-// addClaim and removeClaim accept a nil session.
+// hasTimedOut, addClaim and removeClaim accept a nil session.
+func (s *session) hasTimedOut() bool { return s != nil && s.isTimedOut }
+
 func (s *session) addClaim(c *claim) {
 	if s != nil {
 		s.claims[c] = struct{}{}
@@ -96,6 +104,9 @@ func (s *session) extendClaim(c *claim, maxDuration time.Duration) time.Duration
 	if !c.isPromiseSupported(s.supportingEpoch) {
 		s.supportingEpoch = 0
 	}
+	for visit := range s.scans {
+		(*visit)(c)
+	}
 	return deadline.Sub(now)
 }
 
@@ -126,27 +137,44 @@ func (s *session) arePromisesSupported(now volease.Instant, livenessEpoch uint64
 	if livenessEpoch == s.supportingEpoch {
 		return true
 	}
-	for c := range s.claims {
-		if s.coversClaim(c, now) && !c.isPromiseSupported(livenessEpoch) {
-			return false
-		}
+	isSupported := true
+	s.scanClaims(func(c *claim) bool {
+		isSupported = isSupported && (!s.coversClaim(c, now) || c.isPromiseSupported(livenessEpoch))
+		return isSupported
+	})
+	if isSupported {
+		s.supportingEpoch = livenessEpoch
 	}
-	s.supportingEpoch = livenessEpoch
-	return true
+	return isSupported
 }
 
 // findFirstSuspension returns the first instant before limit at which a lease could be invalid despite its promise, or limit.
 func (s *session) findFirstSuspension(now, limit volease.Instant) volease.Instant {
-	for c := range s.claims {
+	s.scanClaims(func(c *claim) bool {
 		if !s.coversClaim(c, now) {
-			continue
+			return true
 		}
 		if !c.lease.IsValid() {
-			return now
-		}
-		if deadline := c.lease.Deadline(); deadline < c.promise.deadline {
+			limit = min(limit, now)
+		} else if deadline := c.lease.Deadline(); deadline < c.promise.deadline {
 			limit = min(limit, deadline)
 		}
-	}
+		return limit > now
+	})
 	return limit
+}
+
+// claimVisitor returns false if it needs no further claim.
+type claimVisitor func(*claim) bool
+
+// scanClaims unlocks the mutex between batches. It also visits each claim that gets a promise meanwhile, so
+// that on its return visit has seen the latest promise of every claim.
+func (s *session) scanClaims(visit claimVisitor) {
+	s.scans[&visit] = struct{}{}
+	defer delete(s.scans, &visit)
+	for c := range iterateInBatches(s.mutex, maps.All(s.claims)) {
+		if !visit(c) {
+			return
+		}
+	}
 }

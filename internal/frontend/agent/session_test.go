@@ -56,7 +56,7 @@ func newMonitoredFixture() *monitoredFixture {
 	f := &monitoredFixture{fixture: newFixture(), deadlines: map[uint64]volease.Instant{}}
 	f.liveness = f
 	f.renewLiveness()
-	f.sweepSessions()
+	f.endTimedOutSessions()
 	return f
 }
 
@@ -70,12 +70,19 @@ func (f *monitoredFixture) renewLiveness() {
 	f.deadlines[f.current.Epoch] = f.current.Deadline
 }
 
+func (f *monitoredFixture) endTimedOutSessions() {
+	ended, _ := f.sweepSessions()
+	for _, s := range ended {
+		f.releaseSession(s)
+	}
+}
+
 // runFor lets duration pass on a healthy agent.
 func (f *monitoredFixture) runFor(duration time.Duration) {
 	for ; duration > 0; duration -= 10 * time.Millisecond {
 		f.now = f.now.Add(10 * time.Millisecond)
 		f.renewLiveness()
-		f.sweepSessions()
+		f.endTimedOutSessions()
 	}
 }
 
@@ -162,7 +169,7 @@ func TestClientDeadlineEndsBeforeSuspension(t *testing.T) {
 			"renew":     func(t *rapid.T) { drawLease(t).renew(drawDuration(t, 100, 10_000), drawDuration(t, 0, 100, 1000)) },
 			"heartbeat": func(*rapid.T) { sessions = append(sessions, f.sendHeartbeat(sessionID)) },
 			"keepAlive": func(t *rapid.T) { drawLease(t).pollDeadline() },
-			"sweep":     func(*rapid.T) { f.sweep(); f.sweepSessions() },
+			"sweep":     func(*rapid.T) { f.sweep(); f.endTimedOutSessions() },
 			"lose": func(t *rapid.T) {
 				if l := drawLease(t); !l.IsValid() && f.byVolume[l.claim.volume] != nil {
 					l.hasEnded = true
@@ -292,7 +299,7 @@ func TestLapsePostponesSessionTimeout(t *testing.T) {
 	f := newMonitoredFixture()
 	l := f.addLease(1)
 	f.now = f.now.Add(time.Second) // The agent stalls, and its sweep runs before it reads the next heartbeat.
-	f.sweepSessions()
+	f.endTimedOutSessions()
 	if f.runFor(3 * heartbeatInterval); l.hasEnded {
 		t.Fatal("a stall of the agent ended the session")
 	}
@@ -302,7 +309,7 @@ func TestLapsePostponesSessionTimeout(t *testing.T) {
 
 	f.sendHeartbeat(2)
 	f.now = f.now.Add(maxKeepAliveTimeout)
-	if f.sweepSessions(); len(f.sessions) != 0 {
+	if f.endTimedOutSessions(); len(f.sessions) != 0 {
 		t.Errorf("%d sessions are left after a lapse of %v, expected 0", len(f.sessions), maxKeepAliveTimeout)
 	}
 }
@@ -311,7 +318,7 @@ func TestLateSweepPostponesSessionTimeout(t *testing.T) {
 	f := newMonitoredFixture()
 	l := f.addLease(1)
 	f.now = f.now.Add(failoverTimeout - heartbeatInterval + 2*maxSessionSweepDelay)
-	if f.sweepSessions(); l.hasEnded || !l.IsValid() {
+	if f.endTimedOutSessions(); l.hasEnded || !l.IsValid() {
 		t.Fatalf("hasEnded = %t and IsValid = %t after a late sweep without a lapse, expected false and true", l.hasEnded, l.IsValid())
 	}
 	if f.runFor(failoverTimeout); !l.hasEnded {

@@ -29,11 +29,8 @@ func (t *table) recordExit(exited *process) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	exited.hasExited = true
-	for _, c := range t.byID {
-		if c.writer != exited || c.hasEnded() {
-			continue
-		}
-		t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
+	for _, c := range iterateMap(t, t.byID) {
+		t.releaseIfClientFailed(c)
 	}
 }
 

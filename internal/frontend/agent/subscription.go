@@ -44,7 +44,7 @@ func (t *table) subscribe(claims []*claim) (time.Duration, *subscription) {
 	delay := maxKeepAliveTimeout
 	s := &subscription{wakeup: make(chan struct{}, 1)}
 	standbyCount := 0
-	for _, c := range claims {
+	for _, c := range iterateSlice(t, claims) {
 		if c.subscriptions == nil {
 			c.subscriptions = map[*subscription]struct{}{}
 		}
@@ -70,7 +70,7 @@ func (t *table) subscribe(claims []*claim) (time.Duration, *subscription) {
 func (t *table) unsubscribe(claims []*claim, s *subscription) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, c := range claims {
+	for _, c := range iterateSlice(t, claims) {
 		delete(c.subscriptions, s)
 	}
 }

@@ -37,7 +37,8 @@ func (t *table) sweep() sweepResult {
 		t.lastStall = stall{endedAt: now, duration: delay}
 	}
 	t.forgetUnclaimedHandovers(now)
-	for id, c := range t.byID {
+	for id, c := range iterateMap(t, t.byID) {
+		t.releaseIfClientFailed(c)
 		dueAt := c.expiresAt
 		if !t.isDraining() { // A drain waits for the outcome of each standby on which another server may rely.
 			dueAt = min(dueAt, c.getSuspensionTime())
@@ -49,7 +50,7 @@ func (t *table) sweep() sweepResult {
 			t.suspendClaim(c)
 			result.suspendedCount++
 		case c.hasEnded():
-			delete(t.byID, id)
+			t.forgetClaim(id)
 		case c.isStopping:
 			t.releaseFailedClaim(c, voleasev1.Reason_REASON_DRAINING)
 		case c.blockedCallCount > 0:
@@ -63,6 +64,8 @@ func (t *table) sweep() sweepResult {
 		}
 	}
 	t.timeoutCount += uint64(result.timeoutCount)
-	t.sweepDueAt = now + max(result.delay, minSweepInterval)
+	endedAt := t.readRawTime()
+	result.delay -= endedAt - now
+	t.sweepDueAt = endedAt + max(result.delay, minSweepInterval)
 	return result
 }

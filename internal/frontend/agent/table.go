@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,8 +10,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/hostclock"
 )
-
-var errTableFull = errors.New("too many leases")
 
 // acquisition is a client's request for one volume.
 type acquisition struct {
@@ -50,11 +46,14 @@ type table struct {
 	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
 	sweepRequests chan struct{}
 
-	mutex sync.Mutex
+	// mutex is what every Heartbeat waits for, so loops over claims use iterateSlice or iterateMap.
+	mutex sync.Locker
 	// transferEnded is signalled when the transferCount of a claim falls.
 	transferEnded sync.Cond
 	// byID keeps an ended claim until its client is told, or for one more keep-alive timeout.
 	byID map[uint64]*claim
+	// endedByID and suspendedByID are the parts of byID that yield to new claims.
+	endedByID, suspendedByID map[uint64]*claim
 	// byVolume keeps a claim until recordEnd. It has no suspended claims.
 	byVolume map[placement.VolumeID]*claim
 	sessions map[uint64]*session
@@ -66,6 +65,7 @@ type table struct {
 	drainCallCount int
 	isShuttingDown bool
 	addedCount     uint64
+	finishedCount  uint64
 	timeoutCount   uint64
 	sweepDueAt     rawTime
 	lastStall      stall
@@ -76,9 +76,10 @@ func newTable(acquirer acquirer, liveness livenessSource, readClock func() hostc
 	t := &table{
 		acquirer: acquirer, liveness: liveness, readClock: readClock, sessionTimeout: timeout, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
+		endedByID: map[uint64]*claim{}, suspendedByID: map[uint64]*claim{}, mutex: &sync.Mutex{},
 		sessions: map[uint64]*session{}, handovers: map[placement.VolumeID]handover{},
 	}
-	t.transferEnded.L = &t.mutex
+	t.transferEnded.L = t.mutex
 	t.sweepDueAt = t.readRawTime()
 	return t
 }
@@ -93,21 +94,22 @@ func (t *table) requestSweep() {
 }
 
 // addClaims returns one claim per acquisition. A claim that could not start has ended, and
-// has the ID 0. Like findClaims, it begins a request.
+// has the ID 0. Like findClaims, it begins a request. Calls must not overlap.
 func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if count := max(len(t.byID), len(t.byVolume)) + len(acquisitions); count > maxLeaseCount {
-		return nil, fmt.Errorf("%w: the request needs %d, the limit is %d", errTableFull, count, maxLeaseCount)
+	if err := t.checkCapacity(len(acquisitions)); err != nil {
+		return nil, err
 	}
 	s, err := t.openSession(acquisitions[0].sessionID)
 	if err != nil {
 		return nil, err
 	}
+	t.evictClaims(len(acquisitions))
 	now := t.readRawTime()
 	claims := make([]*claim, len(acquisitions))
 	from.connection.callCount++
-	for i, request := range acquisitions {
+	for i, request := range iterateSlice(t, acquisitions) {
 		request.session = s
 		c := newClaim(t.generateID(), request, now+request.timeout)
 		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
@@ -131,6 +133,8 @@ func (t *table) startClaim(c *claim) voleasev1.Reason {
 		return voleasev1.Reason_REASON_DRAINING
 	case c.hasWriterExited():
 		return voleasev1.Reason_REASON_RELEASED
+	case c.session.hasTimedOut():
+		return voleasev1.Reason_REASON_SESSION_TIMEOUT
 	case t.byVolume[c.volume] != nil:
 		return voleasev1.Reason_REASON_ALREADY_CLAIMED
 	case t.acquirer.startAcquisition(c.acquisition) != nil:
@@ -168,14 +172,17 @@ func (t *table) findClaims(ids []uint64, from caller) []*claim {
 	now := t.readRawTime()
 	claims := make([]*claim, len(ids))
 	from.connection.callCount++
-	for i, id := range ids {
+	for i, id := range iterateSlice(t, ids) {
 		c := t.byID[id]
 		if c == nil {
 			c = newEndedClaim(id, voleasev1.Reason_REASON_UNKNOWN_LEASE)
 		}
 		c.recordKeepAlive(now)
 		c.recordCall(from)
-		c.hasReturned = c.hasReturned || c.isSuspended
+		if c.isSuspended {
+			c.hasReturned = true
+			delete(t.suspendedByID, id)
+		}
 		t.resumeClaim(c)
 		claims[i] = c
 	}
@@ -189,12 +196,13 @@ func (t *table) buildResponse(claims []*claim, from caller) *voleasev1.LeaseResp
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.readClock()
-	for i, c := range claims {
+	for i, c := range iterateSlice(t, claims) {
 		response.Leases[i] = &storage[i]
 		c.runningCallCount--
+		t.releaseIfClientFailed(c)
 		c.fillResponse(&storage[i], now, from)
 		if c.hasEnded() {
-			delete(t.byID, c.id)
+			t.forgetClaim(c.id)
 		}
 	}
 	return response
@@ -207,7 +215,7 @@ func (t *table) suspendTimeouts(claims []*claim) (resumeTimeouts func()) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		now := t.readRawTime()
-		for _, c := range claims {
+		for _, c := range iterateSlice(t, claims) {
 			c.blockedCallCount += count
 			c.recordKeepAlive(now)
 		}
@@ -220,7 +228,7 @@ func (t *table) suspendTimeouts(claims []*claim) (resumeTimeouts func()) {
 func (t *table) releaseClaims(claims []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, c := range claims {
+	for _, c := range iterateSlice(t, claims) {
 		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
 	}
 }
@@ -229,9 +237,9 @@ func (t *table) releaseClaims(claims []*claim) {
 func (t *table) abandonClaims(claims []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, c := range claims {
+	for _, c := range iterateSlice(t, claims) {
 		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
-		delete(t.byID, c.id)
+		t.forgetClaim(c.id)
 	}
 }
 
@@ -271,8 +279,23 @@ func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
 	t.releaseClaim(c, reason)
 }
 
+// releaseIfClientFailed ends c if its writer has exited or its session has timed out. Those release their claims in batches,
+// and no claim may get a deadline in between.
+func (t *table) releaseIfClientFailed(c *claim) {
+	switch {
+	case c.hasWriterExited():
+		t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
+	case c.session.hasTimedOut():
+		t.releaseFailedClaim(c, voleasev1.Reason_REASON_SESSION_TIMEOUT)
+	}
+}
+
 func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
 	c.endReason, c.expiresAt = reason, t.readRawTime()+c.timeout
+	if t.byID[c.id] == c {
+		t.endedByID[c.id] = c
+		delete(t.suspendedByID, c.id)
+	}
 	c.session.removeClaim(c)
 	c.notifyChange()
 }
@@ -286,12 +309,12 @@ type outcome struct {
 	confirmedAt volease.Instant
 }
 
-// recordOutcomes locks the table once. Each outcome wakes a KeepAlive, whose response and next request
+// recordOutcomes locks the table once per batch. Each outcome wakes a KeepAlive, whose response and next request
 // hold the lock for a time proportional to their batch.
 func (t *table) recordOutcomes(outcomes []outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, o := range outcomes {
+	for _, o := range iterateSlice(t, outcomes) {
 		if o.lease != nil {
 			t.recordGrant(o.volume, o.lease)
 		} else {
@@ -315,6 +338,7 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	c := t.byVolume[volume]
 	delete(t.byVolume, volume)
+	t.finishedCount++
 	if !c.hasEnded() {
 		if reason != voleasev1.Reason_REASON_RELEASED { // The client has stopped before a Transfer.
 			c.session.recordLoss(c)
@@ -345,7 +369,7 @@ func (t *table) getStats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	stats := Stats{KeepAliveTimeoutCount: t.timeoutCount, IsDraining: t.isDraining() || t.isShuttingDown}
-	for _, c := range t.byVolume {
+	for _, c := range iterateMap(t, t.byVolume) {
 		switch {
 		case c.hasEnded():
 		case c.lease == nil:
