@@ -27,11 +27,11 @@ type Handover struct {
 	ConfirmedAt Instant
 }
 
-// isEndedBy reports whether answer shows a later term or, to a standby, a holder that no longer relies on it.
+// isEndedBy reports whether answer shows a later term, a deletion or, to a standby, a holder that no longer relies on it.
 func (h Handover) isEndedBy(answer lookup.Answer) bool {
 	switch {
 	case answer.Holder == "":
-		return false
+		return answer.IsDeleted
 	case h.Token != 0 && answer.Token > h.Token:
 		return true
 	case h.ConfirmedAt == 0, answer.ExpectsSuccessor:
@@ -44,23 +44,23 @@ func (h Handover) isEndedBy(answer lookup.Answer) bool {
 // Drain hands the client's leases of ids to their first standbys, through their WithHandover handlers. It takes a batch at
 // a time, so that each volume waits only briefly for its successor, also if a whole rack is drained. It returns the volumes for
 // which no lookup has shown one: for lack of a lease, a handler or a standby, or because timeout has passed without progress.
-// A timeout of 0 means 30 s.
+// It omits those that a lookup has shown as deleted. A timeout of 0 means 30 s.
 // Call LeaseSet.SetConfirming first, so that a server that is drained at the same time hands nothing to this one.
 func (c *Client) Drain(ctx context.Context, ids []VolumeID, timeout time.Duration) (remaining []VolumeID, err error) {
 	refs, err := c.resolveAll(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	isMoved := map[placement.VolumeKey]bool{}
+	isFinished := map[placement.VolumeKey]bool{}
 	job := handover.NewDrain(refs, timeout)
 	job.OnResult = func(result handover.Result) {
-		isMoved[result.Volume.Key] = isMoved[result.Volume.Key] || result.Outcome == handover.OutcomeMoved
+		isFinished[result.Volume.Key] = isFinished[result.Volume.Key] || result.Outcome.IsSuccess()
 	}
 	if err := c.runJob(ctx, job); err != nil {
 		return nil, err
 	}
 	for index, ref := range refs {
-		if !isMoved[ref.Key] {
+		if !isFinished[ref.Key] {
 			remaining = append(remaining, ids[index])
 		}
 	}
@@ -68,8 +68,9 @@ func (c *Client) Drain(ctx context.Context, ids []VolumeID, timeout time.Duratio
 }
 
 // CheckHandovers looks the volumes up, and returns the handovers that are still pending; pass those to the next call.
-// A handover ends when a primary confirms a higher token. For a standby, which must have stopped confirming, it also ends
-// when the holder has not called ExpectSuccessor within ConfirmationLifetime. A drain is complete when none is left.
+// A handover ends when a primary confirms a higher token, or `volease volume delete` has deleted the volume. For a standby,
+// which must have stopped confirming, it also ends when the holder has not called ExpectSuccessor within ConfirmationLifetime.
+// A drain is complete when none is left.
 func (c *Client) CheckHandovers(ctx context.Context, handovers []Handover) (pending []Handover, err error) {
 	for chunk := range slices.Chunk(handovers, handoverBatchSize) {
 		ids := make([]VolumeID, len(chunk))

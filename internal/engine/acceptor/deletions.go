@@ -23,10 +23,15 @@ type deletionBatch struct {
 
 // DeleteVolumes frees the generations of keys after one restart wait, when no delayed renewal can restore an older one (R8).
 // That equals a restart for these volumes, so it is safe even if one is used again. Records are freed once they are idle,
-// and token floors stay, so that the tokens of such a volume still rise. The engine keeps keys.
+// and token floors stay, so that the tokens of such a volume still rise. The engine keeps keys. Lookups report the deletion.
 func (e *Engine) DeleteVolumes(now clock.Instant, keys []placement.VolumeKey) error {
 	if len(e.deletions) >= maxDeletionBatchCount {
 		return fmt.Errorf("%d batches of deletions are pending; try again later", len(e.deletions))
+	}
+	for _, key := range keys {
+		if e.GetVolumeState(now, key) == VolumeIdle {
+			e.lookups.OnDeleted(key)
+		}
 	}
 	e.queueDeletions(now, keys)
 	return nil

@@ -40,7 +40,9 @@ type operation struct {
 	contact          wire.Contact
 	nonce            uint64
 	isLookingUp      bool
-	timer            timer.Timer[*operation]
+	// isAccepted tells that the holder has begun to serve the request.
+	isAccepted bool
+	timer      timer.Timer[*operation]
 }
 
 func (o *operation) finish(now clock.Instant, outcome Outcome) {
@@ -74,7 +76,7 @@ func (o *operation) poll(now clock.Instant) {
 
 func (o *operation) locateHolder(now clock.Instant) {
 	switch own := o.run.coordinator.findOwnTerm(o.Volume.Key); {
-	case own.Holder != "":
+	case own.Holder != "" && o.Goal != GoalDeleted:
 		o.handleFirstHolder(now, own)
 	case o.Goal == GoalDrain:
 		o.finish(now, OutcomeNoPrimary)
@@ -95,9 +97,14 @@ func (o *operation) startLookup(now clock.Instant) {
 func (o *operation) OnAnswer(now clock.Instant, answer lookup.Answer) {
 	o.isLookingUp, o.run.coordinator.hasNewAnswers = false, true
 	switch {
+	case o.phase == phaseFinished:
+	case answer.IsDeleted && o.Goal != GoalTransfer:
+		o.finish(now, OutcomeDeleted)
+	case o.Goal == GoalDeleted:
+		o.finish(now, OutcomeRefused)
 	case o.phase == phaseLocating:
 		o.handleFirstHolder(now, answer)
-	case o.phase != phaseFinished && answer.Token > o.Token:
+	case answer.Token > o.Token:
 		o.handleSuccessor(now, answer)
 	}
 }
@@ -148,11 +155,14 @@ func (o *operation) handleState(now clock.Instant, reply *wire.Entry) {
 		o.nonce = reply.Value
 		o.run.coordinator.sendRequest(now, o)
 	case wire.ActionConfirming:
-		o.delaysBatchUntil = o.startedAt.Add(clusterWait)
+		o.isAccepted, o.delaysBatchUntil = true, o.startedAt.Add(clusterWait)
 	case wire.ActionRunning:
-		o.delaysBatchUntil = min(o.delaysBatchUntil, now.Add(stopWait))
+		o.isAccepted, o.delaysBatchUntil = true, min(o.delaysBatchUntil, now.Add(stopWait))
 	case wire.ActionTermEnded:
-		o.phase, o.delaysBatchUntil = phaseReleased, now.Add(clusterWait)
+		o.phase, o.delaysBatchUntil = phaseReleased, now
+		if o.isAccepted { // A term that has ended for another reason may get no successor, and says nothing about the load.
+			o.delaysBatchUntil = now.Add(clusterWait)
+		}
 	case wire.ActionDone:
 		if o.Goal == GoalRemoveCopy { // Only a lookup proves a handover.
 			o.finish(now, OutcomeRemoved)

@@ -25,6 +25,7 @@ const (
 	GoalRebalance              // the holder's rank is at most Rank, which is that of the standby Server
 	GoalRemoveCopy             // Server is not in the volume's replica set
 	GoalDrain                  // this process has handed its term over; Server is empty
+	GoalDeleted                // the volume is deleted; one lookup decides, and no holder is asked
 )
 
 // Request asks for one change of one volume.
@@ -67,12 +68,13 @@ func (r *Request) getTarget() string {
 // Outcome is how a Request has ended. Its values are part of the commands' output.
 type Outcome string
 
-// The first four values of Outcome are successes.
+// The first five values of Outcome are successes.
 const (
 	OutcomeMoved          Outcome = "moved"
 	OutcomeRemoved        Outcome = "removed"
 	OutcomeUnchanged      Outcome = "unchanged"       // the goal held already
 	OutcomePlanned        Outcome = "planned"         // a dry run would have asked the holder
+	OutcomeDeleted        Outcome = "deleted"         // the volume is deleted, so it needs no primary
 	OutcomeNoPrimary      Outcome = "no_primary"      // no lookup has shown a holder to ask
 	OutcomeNotOptedIn     Outcome = "not_opted_in"    // the holder's program does not accept the request
 	OutcomeNoStandby      Outcome = "no_standby"      // the holder keeps the lease, because no such standby has confirmed
@@ -84,7 +86,7 @@ const (
 
 // IsSuccess reports whether the goal has been observed, or has been planned in a dry run.
 func (o Outcome) IsSuccess() bool {
-	return o == OutcomeMoved || o == OutcomeRemoved || o == OutcomeUnchanged || o == OutcomePlanned
+	return o == OutcomeMoved || o == OutcomeRemoved || o == OutcomeUnchanged || o == OutcomePlanned || o == OutcomeDeleted
 }
 
 // Result is the end of a Request.

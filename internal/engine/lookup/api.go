@@ -34,6 +34,9 @@ type Answer struct {
 	ValidUntil clock.Instant
 	// ExpectsSuccessor tells that another server, which was asked directly, is about to hand the lease over.
 	ExpectsSuccessor bool
+	// IsDeleted tells that a majority has recorded the volume's deletion. That majority intersects the one of each
+	// term, so the deletion has followed them all. Holder is then empty.
+	IsDeleted bool
 	// Description is nil unless Client.DescribeTerms has been called, and another server was asked directly.
 	Description *TermDescription
 }

@@ -45,6 +45,8 @@ type pass struct {
 	// cell is nil until a member is asked.
 	cell            *cell
 	asked, answered paxoslease.MemberSet
+	// deleted holds the members that have answered with wire.FlagDeleted.
+	deleted paxoslease.MemberSet
 	// isLocated tells that a member has reported an acceptance.
 	isLocated bool
 	// isAbandoned tells that a candidate was not asked, because the answer would have come too late.

@@ -190,7 +190,7 @@ func (r *resolver) askCandidate(q *query, server *remoteServer) {
 func (r *resolver) finishVacant(now clock.Instant, q *query) {
 	q.isVacant = true
 	r.hints.remove(q.ref.Key)
-	r.answerCalls(now, q, q.nonce, Answer{})
+	r.answerCalls(now, q, q.nonce, Answer{IsDeleted: q.cell.quorum.HasMajority(q.deleted)})
 	if q.watched != nil {
 		r.watches.handleVacant(now, q.watched)
 	}
@@ -246,6 +246,9 @@ func (r *resolver) handleLocateReply(now clock.Instant, acceptor *channel.Peer, 
 		q.isLocated = true
 	}
 	q.answered.Add(member)
+	if reply.Flags.Has(wire.FlagDeleted) {
+		q.deleted.Add(member)
+	}
 	if reply.Flags.Has(wire.FlagStarting) {
 		q.cell.starting.Add(member)
 	} else {

@@ -22,6 +22,7 @@ type Server struct {
 	channel     *channel.Channel
 	relay       *relay.Relay
 	waits       *waitTable
+	deleted     deletedVolumes
 	mapVersion  uint64
 	locateCount uint64
 	// hasAccepted is false during the restart wait, in which a client must not rely on a push.
@@ -97,6 +98,8 @@ func (s *Server) answerLocate(now clock.Instant, from netip.AddrPort, message *w
 		answer.Address = acceptance.Address
 		answer.Duration = acceptance.TimeLeft
 		answer.Data = reply.IssueTicket(acceptance.ServerID)
+	} else if s.deleted.contains(request.Key) {
+		answer.Flags |= wire.FlagDeleted
 	}
 	if client != nil {
 		s.waits.add(client, &request.Key, now.Add(acceptance.TimeLeft+s.waits.lifetime))
@@ -108,8 +111,12 @@ func (s *Server) answerLocate(now clock.Instant, from netip.AddrPort, message *w
 // OnAccepted must be called for every new ballot that the acceptor accepts.
 func (s *Server) OnAccepted(now clock.Instant, key *placement.VolumeKey) {
 	s.hasAccepted = true
+	s.deleted.remove(*key)
 	s.waits.observeChange(now, key, 0)
 }
+
+// OnDeleted must be called for the deletion of a volume that has neither a live acceptance nor a waiter.
+func (s *Server) OnDeleted(key placement.VolumeKey) { s.deleted.add(key) }
 
 // OnVacated must be called when the release of ballot frees a record for which no candidate waits.
 func (s *Server) OnVacated(now clock.Instant, key *placement.VolumeKey, ballot paxoslease.Ballot) {

@@ -48,6 +48,7 @@ const (
 	FlagWaitIfVacant Flags = 2 // KindLocate: the same, from the second release
 	FlagStanding     Flags = 4 // KindLocate: start or renew a standing wait. Counter is the known token, and there is no answer
 	FlagStarting     Flags = 2 // KindLocated, KindNoRecord: the acceptor has accepted nothing since its start
+	FlagDeleted      Flags = 4 // KindNoRecord: the acceptor has accepted nothing for the volume since its deletion
 	FlagWatch        Flags = 1 // KindConfirm: register the sender as a watcher. KindHeld: Relay is set
 	FlagStopping     Flags = 2 // KindHeld: the holder is about to release, and relies on a standby
 	FlagSuspendable  Flags = 4 // KindHeld: Duration ends where a suspension would begin, before the term expires (F10)

@@ -94,6 +94,7 @@ func newPendingHandoverError(pending []volease.Handover, timeout time.Duration) 
 		volumes[index] = handover.ID.String()
 	}
 	slices.Sort(volumes)
-	return fmt.Errorf("no lookup has shown a new primary for %d volumes within %s, among them %s; keep this server running, and drain again or resume",
+	return fmt.Errorf("no lookup has shown a new primary for %d volumes within %s, among them %s; keep this server running, and drain again or resume; "+
+		"if such a volume is no longer needed, first run `volease volume delete` with its ID",
 		len(volumes), timeout, strings.Join(volumes[:min(len(volumes), maxListedCount)], ", "))
 }

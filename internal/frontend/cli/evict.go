@@ -116,7 +116,8 @@ func (e *eviction) listVolumes(ctx context.Context, isFirstPass bool) error {
 	}
 	e.listErr = e.cluster.VisitCandidates(ctx, e.server, func(candidate control.Candidate) {
 		// A minority can keep the record of a released term, which a lookup has then refuted.
-		isRefuted := e.report.getOutcome(candidate.Volume.Key, handover.GoalEvict) == handover.OutcomeUnchanged
+		latest := e.report.getOutcome(candidate.Volume.Key, handover.GoalEvict)
+		isRefuted := latest == handover.OutcomeUnchanged || latest == handover.OutcomeDeleted
 		e.isHeld[candidate.Volume] = e.isHeld[candidate.Volume] || candidate.IsHolder && !isRefuted
 	})
 	if errors.Is(e.listErr, inventory.ErrIncomplete) {

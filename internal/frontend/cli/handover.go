@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -78,7 +80,9 @@ func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []
 	defer closeClient()
 	s.client = client
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
-	err = run(s, command.Context())
+	if err = run(s, command.Context()); command.Context().Err() == nil {
+		err = errors.Join(err, s.findDeletedVolumes(command.Context()))
+	}
 	stopProgress()
 	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))
 }
@@ -87,6 +91,21 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	job := s.job
 	job.Requests, job.OnResult = requests, s.report.addResult
 	s.report.beginPass(len(requests))
+	return s.client.RunHandovers(ctx, job)
+}
+
+// findDeletedVolumes corrects the failures of the volumes that have been deleted since. A standby that stops before its
+// holder, for example, fails a request at once.
+func (s *handoverSession) findDeletedVolumes(ctx context.Context) error {
+	failures := s.report.listFailures()
+	job := handover.Job{OnResult: func(result handover.Result) {
+		if result.Outcome == handover.OutcomeDeleted {
+			for _, failure := range failures[result.Volume] {
+				s.report.markDeleted(failure)
+			}
+		}
+	}}
+	job.Requests = handover.BuildRequests(slices.Collect(maps.Keys(failures)), handover.GoalDeleted, "")
 	return s.client.RunHandovers(ctx, job)
 }
 

@@ -66,16 +66,39 @@ func (r *handoverReport) addResult(result handover.Result) {
 		return
 	}
 	r.latest[key] = result.Outcome
-	previous, isRepeated := r.results[key]
-	if isUnchanged && previous.Outcome == handover.OutcomeMoved {
+	if isUnchanged && r.results[key].Outcome == handover.OutcomeMoved {
 		return
 	}
-	if isRepeated {
+	r.storeResult(key, result)
+}
+
+func (r *handoverReport) storeResult(key resultKey, result handover.Result) {
+	if previous, isRepeated := r.results[key]; isRepeated {
 		r.counts[previous.Outcome]--
 	}
 	r.results[key] = result
 	r.counts[result.Outcome]++
 	maps.DeleteFunc(r.counts, func(_ handover.Outcome, count int) bool { return count == 0 })
+}
+
+// listFailures returns the failed requests that a deletion would make unnecessary.
+func (r *handoverReport) listFailures() map[placement.VolumeRef][]handover.Result {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	failures := map[placement.VolumeRef][]handover.Result{}
+	for _, result := range r.results {
+		if !result.Outcome.IsSuccess() && result.Goal != handover.GoalTransfer {
+			failures[result.Volume] = append(failures[result.Volume], result)
+		}
+	}
+	return failures
+}
+
+func (r *handoverReport) markDeleted(failure handover.Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	failure.Outcome, failure.ErrorText = handover.OutcomeDeleted, ""
+	r.storeResult(resultKey{failure.Volume.Key, failure.Goal}, failure)
 }
 
 // getOutcome returns "" before the first result.

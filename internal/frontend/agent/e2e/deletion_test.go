@@ -1,0 +1,67 @@
+//nolint:thelper // Functions that take a cluster are subtests, not helpers.
+package e2e
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+func TestDeletionDuringHandovers(t *testing.T) {
+	t.Parallel()
+	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
+		"drain":            testDeletionEndsDrain,
+		"failure of evict": testDeletionCorrectsFailure,
+	})
+}
+
+// deleteVolume repeats the command until the acceptors know that volume is idle.
+func (c *cluster) deleteVolume(t *testing.T, volume string) {
+	testenv.WaitUntil(t, testTimeout, "the volume is deleted", func() bool {
+		return exec.CommandContext(t.Context(), c.binary, "--config", c.configFile, "volume", "delete", volume).Run() == nil
+	})
+}
+
+// Bug 772.
+func testDeletionEndsDrain(t *testing.T, c *cluster) {
+	h := c.startHandover(t)
+	_, err := h.successor.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{h.standby.LeaseId}})
+	requireNoError(t, err)
+	_, err = h.holder.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{h.lease.LeaseId}})
+	requireNoError(t, err)
+	c.deleteVolume(t, h.volume)
+	expectExitCode(t, h.drain, 0)
+	expectExitCode(t, c.startDrain(t, h.holder), 0)
+	expectExitCode(t, c.startDrain(t, h.successor), 0)
+}
+
+// Bug 726. The request for one volume fails before its deletion, while that for another keeps the command running.
+func testDeletionCorrectsFailure(t *testing.T, c *cluster) {
+	client, volumes := c.openClient(t, "evicted"), c.createVolumes(t, 2)
+	deleted, err := client.Acquire(newContext(t), parseVolume(t, volumes[0]))
+	requireNoError(t, err)
+	isDeleted := make(chan struct{})
+	slow, err := client.Acquire(newContext(t), parseVolume(t, volumes[1]), volease.WithHandover(func(ctx context.Context, lease *volease.Lease, _ string) error {
+		select {
+		case <-isDeleted:
+			return lease.Release(ctx)
+		case <-ctx.Done():
+			return errors.New("the lease has ended")
+		}
+	}))
+	requireNoError(t, err)
+	c.startDaemon(t, "standby", 0, volumes[1:])
+	testenv.WaitUntil(t, testTimeout, "the standby confirms", func() bool { return slow.ConfirmStandby(t.Context()) == nil })
+	evict := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "evict", "evicted", volumes[0], volumes[1]))
+	evict.WaitForOutput("1 not_opted_in", testTimeout)
+	requireNoError(t, deleted.Release(newContext(t)))
+	c.deleteVolume(t, volumes[0])
+	close(isDeleted)
+	expectExitCode(t, evict, 0)
+	expectSubstrings(t, evict.GetOutput(), volumes[0]+"\thand_over\tdeleted\t", volumes[1]+"\thand_over\tmoved\t")
+}
