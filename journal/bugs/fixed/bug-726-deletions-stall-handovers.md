@@ -1,0 +1,8 @@
+# Bug 726: deletions made `rebalance` and `evict` 20 times slower, and fail
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** With about 17 deletions a second, 6,000 or 9,000 handovers took 68 to 118 s instead of 4 to 6 s, and the command exited with 1.
+- **Cause:** Any term that had ended delayed the next batch by 3 s, also if the request had not ended it. And nothing told a deleted volume from one that had lost its primary.
+- **Fix:** Only a request that the holder has accepted delays the next batch. [Lookups report deletions](../../decisions/lookups-report-deletions.md), which end a request with the new outcome `deleted`. Before it reports, a command looks its failed volumes up once more. The same 6,000 handovers took 4 to 5 s, and exited with 0.
+- **Test:** `TestStoppedVolumesDelayNoBatch`, `TestOnlyMajorityAfterLatestTermProvesDeletion` and, on real processes, `testDeletionCorrectsFailure`.
+- **Cost:** One more lookup per failed volume. A volume that is stopped, but not deleted before the command ends, is still a failure, as is `transfer` of a deleted volume.
