@@ -54,7 +54,8 @@ type Replica struct {
 	// IsSoleCopy means that the stored replica set has no other member.
 	IsSoleCopy bool
 	// AskPeer asks every other member of the stored replica set for its generation, and returns the highest, or
-	// an error unless all have answered. A member without a generation counts as the zero value. Each answer must
+	// an error unless all have answered. A member without a generation counts as the zero value, but only if it still
+	// has the ID that the set names. A copy that may have been emptied or restored must not answer. Each answer must
 	// be read after the call began, at a time when no term of that member can change it. AskPeer is called on a
 	// goroutine of its own if the cell knows no generation, as for a new volume, and again for each further
 	// attempt. It must return when ctx ends.

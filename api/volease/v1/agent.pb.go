@@ -530,7 +530,7 @@ func (x *Replica) GetOtherCopyIds() []string {
 type UpdateReplicaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
-	// One value per lease. The generation must not fall, and force must not change.
+	// One value per lease. The IDs must be distinct, the generation must not fall, and force must not change.
 	Replicas      []*Replica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -585,7 +585,8 @@ type AnswerPeerQuestionRequest struct {
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
 	// One Lease.peer_question and one answer per lease. An outdated question is ignored.
 	PeerQuestions []uint64 `protobuf:"fixed64,2,rep,packed,name=peer_questions,json=peerQuestions,proto3" json:"peer_questions,omitempty"`
-	// A copy without a generation answers (0, 0).
+	// A copy without a generation answers (0, 0), but only with its ID in copy_ids. In a fixed pair it
+	// must not answer: its disk may have been emptied, and (0, 0) would confirm a stale copy.
 	Generations []*Generation `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
 	// The ID that each answering copy has stored: one value per lease, or empty for fixed pairs.
 	// Repeat a lease to pass on several answers. One from outside other_copy_ids is ignored.
@@ -655,7 +656,7 @@ func (x *AnswerPeerQuestionRequest) GetCopyIds() []string {
 type PublishGenerationRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
-	// One value per lease: its token, and the previous sequence number plus 1.
+	// One value per lease: its token, and the previous sequence number plus 1. The IDs must be distinct.
 	Generations   []*Generation `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

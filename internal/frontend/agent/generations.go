@@ -47,6 +47,9 @@ func (a *Agent) PublishGeneration(ctx context.Context, request *voleasev1.Publis
 // beginPublications returns the lease of each claim that has been granted, and nil for the others. It refuses
 // the whole request if the library would refuse one generation.
 func (t *table) beginPublications(claims []*claim, generations []*voleasev1.Generation) ([]heldLease, error) {
+	if err := checkDistinctClaims(claims); err != nil {
+		return nil, err
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	leases := make([]heldLease, len(claims))

@@ -26,3 +26,22 @@ func TestInvalidGenerationRefusesWholePublication(t *testing.T) {
 		}
 	}
 }
+
+// Bug 881.
+func TestRepeatedLeaseIDCannotLowerGeneration(t *testing.T) {
+	f := newFixture()
+	stored := volease.Generation{Token: f.Token(), Sequence: 5}
+	generations := []*voleasev1.Generation{{Token: f.Token(), Sequence: 7}, {Token: f.Token(), Sequence: 6}}
+	var updates []*replicaRequest
+	for _, generation := range generations {
+		updates = append(updates, &replicaRequest{Replica: volease.Replica{Generation: convertGeneration(generation)}})
+	}
+	c := newClaim(1, acquisition{replica: &replicaRequest{Replica: volease.Replica{Generation: stored}, latest: stored}}, never)
+	if _, _, err := f.updateReplicas([]*claim{c, c}, updates); err == nil || c.replica.Generation != stored {
+		t.Errorf("updateReplicas returned %v and stored %s, expected an error and %s", err, c.replica.Generation, stored)
+	}
+	c.lease, c.replica.latest = f, stored
+	if _, err := f.beginPublications([]*claim{c, c}, generations); err == nil || c.replica.latest != stored {
+		t.Errorf("beginPublications returned %v and stored %s, expected an error and %s", err, c.replica.latest, stored)
+	}
+}

@@ -102,9 +102,24 @@ func (a *Agent) UpdateReplica(ctx context.Context, request *voleasev1.UpdateRepl
 	return response, nil
 }
 
+// checkDistinctClaims is for the methods that check each entry against the state before the request.
+func checkDistinctClaims(claims []*claim) error {
+	indexes := make(map[*claim]int, len(claims))
+	for i, c := range claims {
+		if first, isRepeated := indexes[c]; isRepeated {
+			return newArgumentError("lease_ids[%d] repeats lease_ids[%d], expected distinct IDs", i, first)
+		}
+		indexes[c] = i
+	}
+	return nil
+}
+
 // updateReplicas changes the standbys among claims, or none if one update is invalid. That completes the update of
 // a suspended standby. waitingIndexes has the others, whose acquisitions must follow.
 func (t *table) updateReplicas(claims []*claim, updates []*replicaRequest) (isUpdated []bool, waitingIndexes []int, err error) {
+	if err := checkDistinctClaims(claims); err != nil {
+		return nil, nil, err
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var standbyIndexes []int
