@@ -127,7 +127,7 @@ func TestFailedClientGetsNoDeadlineBetweenBatches(t *testing.T) {
 	} {
 		c := newLargeClient(t)
 		c.observed.onNextUnlock = func() {
-			expectState(t, c.fixture.sendKeepAlive(c.claims[slices.IndexFunc(c.claims, func(c *claim) bool { return !c.hasEnded() }):]), stateEnded, reason)
+			expectState(t, c.sendKeepAlive(c.claims[slices.IndexFunc(c.claims, func(c *claim) bool { return !c.hasEnded() }):]), stateEnded, reason)
 		}
 		failClient(c)
 		if slices.ContainsFunc(c.leases, (*monitoredLease).IsHeld) {
