@@ -3,10 +3,12 @@ package runbooks
 import (
 	"context"
 	"strings"
+	"syscall"
 	"testing"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/frontend/agent"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestStoppedRestartLeavesNoAgentDraining(t *testing.T) {
@@ -39,7 +41,17 @@ func TestStoppedRestartLeavesNoAgentDraining(t *testing.T) {
 	if code, output := f.tryScript("volease hosts restart --wait 0s agent s1"); code != 1 || !strings.Contains(output, "no standby") {
 		t.Fatalf("hosts restart exited with code %d, expected 1 for a lease without a standby:\n%s", code, output)
 	}
-	if next := startStandby("later"); next.State == voleasev1.State_STATE_ENDED {
-		t.Errorf("the next acquisition is {%v}, expected a standby", next)
+	if next := startStandby("after-timeout"); next.State == voleasev1.State_STATE_ENDED {
+		t.Errorf("the acquisition after the timeout is {%v}, expected a standby", next)
+	}
+
+	restart := f.startVolease("hosts", "restart", "agent", "s1")
+	testenv.WaitUntil(t, commandTimeout, "the second drain has begun", func() bool {
+		return strings.Count(f.processes["s1"].GetOutput(), "msg=draining") >= 2
+	})
+	restart.Signal(syscall.SIGHUP)
+	restart.WaitForExit(commandTimeout)
+	if next := startStandby("after-hangup"); next.State == voleasev1.State_STATE_ENDED {
+		t.Errorf("the acquisition after SIGHUP is {%v}, expected a standby", next)
 	}
 }

@@ -171,6 +171,13 @@ func TestKeyRotationCutsOffOmittedNodeOnlyIfForced(t *testing.T) {
 func TestKeyRotationWithFullFilesKeepsKeyOfOmittedNode(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
+	f.fillKeyFiles()
+	l := f.startLoad("p0/r0")
+	f.runVolease(1, "still sends with an old key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "s2")
+	l.requireNoLeaseLost() // This includes a lookup by v1.
+}
+
+func (f *fleet) fillKeyFiles() {
 	f.runScript(`for _ in 2 3 4 5 6 7 8; do volease key add; done
 		volease key use 8
 		volease key reader lookup --out cluster/reader.yaml
@@ -178,9 +185,6 @@ func TestKeyRotationWithFullFilesKeepsKeyOfOmittedNode(t *testing.T) {
 		volease hosts deploy server s1 s2`)
 	f.restartAcceptors("p0r0", "p0r1", "p0r2")
 	f.requireHealthy()
-	l := f.startLoad("p0/r0")
-	f.runVolease(1, "still sends with an old key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "s2")
-	l.requireNoLeaseLost() // This includes a lookup by v1.
 }
 
 func TestForcedKeyRotationRevokesRunningAcceptor(t *testing.T) {
@@ -188,4 +192,12 @@ func TestForcedKeyRotationRevokesRunningAcceptor(t *testing.T) {
 	f := deployFleet(t, []int{3})
 	f.runVolease(1, "p0r2 did not answer, and still have old keys", "key", "rotate", "--force", "p0r0", "p0r1", "s1", "s2", "v1")
 	f.requireOnlyKey(2, "p0r0/keyring.yaml", "p0r1/keyring.yaml")
+}
+
+func TestForcedKeyRotationWithFullFilesRevokesRunningAcceptor(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.fillKeyFiles()
+	f.runVolease(1, "p0r2 did not answer, and still have old keys", "key", "rotate", "--force", "p0r0", "p0r1", "s1", "s2", "v1")
+	f.requireOnlyKey(9, "p0r0/keyring.yaml", "p0r1/keyring.yaml")
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,11 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 		Args: requireKindAndHosts("acceptor", "agent", "controller"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			service, hosts := arguments[0], arguments[1:]
+			if !signal.Ignored(syscall.SIGHUP) { // A closed terminal must end the drain too.
+				ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+				defer stop()
+				command.SetContext(ctx)
+			}
 			restart := func(_ int, host string) error {
 				return remote.Run(command.Context(), host, "systemctl restart volease-"+service)
 			}
@@ -44,10 +51,10 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 					err = restart(index, host)
 				}
 				if err != nil {
-					fmt.Fprintln(command.ErrOrStderr(), "Not restarted:", control.JoinLimited(hosts[index:]))
 					if service == "agent" {
-						return errors.Join(err, resumeHost(command.Context(), host))
+						err = errors.Join(err, resumeHost(command.Context(), host))
 					}
+					fmt.Fprintln(command.ErrOrStderr(), "Not restarted:", control.JoinLimited(hosts[index:]))
 					return err
 				}
 				if err := printHosts(command, "Restarted the "+service+" on", host); err != nil {

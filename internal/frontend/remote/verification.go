@@ -111,9 +111,9 @@ func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDo
 	hasAnswered := map[placement.MemberID]bool{}
 	for index, acceptor := range survey.Map.Acceptors {
 		status := survey.Statuses[index]
-		hasAnswered[acceptor.ID] = status.Err == nil
-		isCutOff := r.IsForced && !r.CoversAcceptor(acceptor.Name)
-		if (errors.Is(status.Err, control.ErrKeyRejected) && !isCutOff) || status.Err == nil && !isDone(status.Value) {
+		isPending := errors.Is(status.Err, control.ErrKeyRejected) || status.Err == nil && !isDone(status.Value)
+		hasAnswered[acceptor.ID] = status.Err == nil && !isPending
+		if isPending && !r.isCutOff(acceptor) {
 			pendingNames = append(pendingNames, acceptor.Name)
 		}
 	}
@@ -126,6 +126,10 @@ func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDo
 		}
 	}
 	return nil
+}
+
+func (r *RotationRun) isCutOff(acceptor placement.Acceptor) bool {
+	return r.IsForced && !r.CoversAcceptor(acceptor.Name)
 }
 
 func (r *RotationRun) checkKeyIsAccepted(survey control.Survey, editedAt time.Time) error {
@@ -152,8 +156,8 @@ func (r *RotationRun) computeQuietPeriod() time.Duration {
 
 func (r *RotationRun) checkOldKeysAreUnused(survey control.Survey, editedAt time.Time) error {
 	counts := map[uint64]uint64{}
-	for _, status := range survey.Statuses {
-		if status.Err != nil {
+	for index, status := range survey.Statuses {
+		if status.Err != nil || r.isCutOff(survey.Map.Acceptors[index]) {
 			continue
 		}
 		use, incarnation := status.Value.OldKeyUse, status.Value.Incarnation
