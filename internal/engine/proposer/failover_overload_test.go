@@ -1,0 +1,78 @@
+package proposer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+func newSteadyPair(t *testing.T, configure ...func(*clientengine.Config)) *failoverPair {
+	t.Helper()
+	p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+	p.holder, p.standby = p.AddServer("holder", configure...), p.AddServer("standby", configure...)
+	p.held = p.holder.Hold(testbed.MakeVolume(1))
+	p.waiting = p.standby.Acquire(testbed.MakeVolume(1))
+	p.RunFor(6 * time.Second)
+	return p
+}
+
+// checkAvailabilityDuringStarvation fails if the volume has no primary at some time, while its holder rarely gets CPU time.
+func (p *failoverPair) checkAvailabilityDuringStarvation() error {
+	const stall, timeSlice, stallCount = 1200 * time.Millisecond, 2 * time.Millisecond, 2
+	p.starveHolder(0)
+	var frozenTime time.Duration
+	for range stallCount {
+		p.holder.Host().Pause(false)
+		for range stall / time.Millisecond {
+			if p.RunFor(time.Millisecond); !p.held.IsHeld() && !p.waiting.IsHeld() {
+				frozenTime += time.Millisecond
+			}
+		}
+		p.holder.Host().Resume()
+		p.RunFor(timeSlice)
+	}
+	if p.waiting.Token() != 0 {
+		p.t.Fatal("the standby has won, expected that the monitor withholds its report")
+	}
+	if frozenTime > 0 {
+		return fmt.Errorf("the volume had no primary for %v of %v, expected 0s", frozenTime, stallCount*stall)
+	}
+	return nil
+}
+
+func TestUnreportedStarvedHolderKeepsServing(t *testing.T) {
+	t.Parallel()
+	if err := newSteadyPair(t).checkAvailabilityDuringStarvation(); err != nil {
+		t.Errorf("control with plain leases: %v", err)
+	}
+	testenv.ExpectFailure(t, 721, newSteadyPair(t, enableFailover).checkAvailabilityDuringStarvation())
+}
+
+// checkFailoverAfterBurst fails if the takeover is slow when the holder crashes 4 s after stallCount short stalls.
+func (p *failoverPair) checkFailoverAfterBurst(stallCount int) error {
+	for range stallCount {
+		p.holder.Host().Pause(false)
+		p.RunFor(250 * time.Millisecond)
+		p.holder.Host().Resume()
+		p.RunFor(250 * time.Millisecond)
+	}
+	p.RunFor(4 * time.Second)
+	p.holder.Stop()
+	if delay := p.RunUntilTrue("the standby holds", time.Minute, p.waiting.IsHeld); delay > maxFailoverTime {
+		return fmt.Errorf("the takeover took %v, expected at most %v", delay, maxFailoverTime)
+	}
+	return nil
+}
+
+func TestFastFailoverReturnsAfterBurstOfLoad(t *testing.T) {
+	t.Parallel()
+	if err := newSteadyPair(t, enableFailover).checkFailoverAfterBurst(1); err != nil {
+		t.Errorf("control with one stall: %v", err)
+	}
+	testenv.ExpectFailure(t, 885, newSteadyPair(t, enableFailover).checkFailoverAfterBurst(6))
+}

@@ -1,0 +1,12 @@
+# Bug 723: a large `volume move` ends leases with fast failover
+
+- **Found by:** an independent tester (a model), with all processes on three CPUs.
+- **How it showed:** A move of 131,072 held volumes, without a fault, ended 98,304 to 131,072 leases in 4 of 4 runs. A move of 65,536 ended
+  49,152, and moves of 32,768 and 1,000 none. A server without a moving volume was suspended for up to 1 s. Plain leases survived.
+- **Cause:** `Engine.adoptCells` rebinds all generations and waiters in one iteration, on all members at once. That takes 200 to 284 ms of CPU
+  time, in which no monitor answers a beacon. Meanwhile `Proposer.rebindVolumes` has taken every term out of its group, so one lapse ends them
+  all (`Ballot.findLossTime`).
+- **Test:** `TestTermSurvivesStallOfLargeRebinding`. It injects the stall, because the testbed charges no CPU time. It thus marks the holder's
+  half of the cause.
+- **Why it stays:** No fix has been tried. `step.rebindVolumes` could rebind a few thousand volumes per version, and a holder could fall back to
+  plain leases before it rebinds.
