@@ -34,6 +34,7 @@ type Monitor struct {
 	// owners has the values of ownerByID, in the order of their registration.
 	owners    []*owner
 	ownerByID map[paxoslease.Owner]*owner
+	servers   map[string]*server
 	// nextSlotIndex is the slotIndex of the next new owner.
 	nextSlotIndex int
 	// retention is the silence after which an owner is forgotten, because its records have expired anyway.
@@ -50,7 +51,7 @@ type Monitor struct {
 func New(config Config) *Monitor {
 	return &Monitor{
 		config: config, ownerByID: map[paxoslease.Owner]*owner{}, reporter: reporter{endpoint: config.Endpoint}, scanAt: clock.Never,
-		symptoms: symptoms{racks: map[uint64]rackSymptoms{}},
+		symptoms: symptoms{racks: map[uint64]rackSymptoms{}}, servers: map[string]*server{},
 	}
 }
 
@@ -150,6 +151,12 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 		id: beacon.Sender, name: string(beacon.Name), rackHash: beacon.Entry.Value, counts: readOwnerCounts(&beacon.Entry),
 		state: stateDeregistered, sentAt: -1, dueAt: clock.Never, slotIndex: m.nextSlotIndex,
 	}
+	if o.server = m.servers[o.name]; o.server == nil {
+		o.server = &server{}
+		m.servers[o.name] = o.server
+	}
+	o.server.startedAt = now
+	o.server.ownerCount++
 	m.nextSlotIndex = (m.nextSlotIndex + 1) % maxSlotCount
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
 	m.scanAt = min(m.scanAt, computeSlotSchedule(len(m.owners)).findNextSlot(now))
@@ -184,6 +191,9 @@ func (m *Monitor) forgetOwners(now clock.Instant) {
 			return false
 		}
 		delete(m.ownerByID, o.id)
+		if o.server.ownerCount--; o.server.ownerCount == 0 {
+			delete(m.servers, o.name)
+		}
 		m.withdrawReport(o)
 		return true
 	})

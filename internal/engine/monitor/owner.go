@@ -18,12 +18,21 @@ const (
 	stateDeregistered                   // a deregistration
 )
 
+// server is what the owners with one name share. They may follow each other, or run side by side.
+type server struct {
+	// startedAt is the arrival of the first beacon of its newest owner.
+	startedAt  clock.Instant
+	ownerCount int
+}
+
 // owner is what a monitor keeps for one server process.
 type owner struct {
 	id       paxoslease.Owner
 	name     string
 	rackHash uint64
 	state    ownerState
+	// server is shared by the owners with the same name.
+	server *server
 	// slotIndex, modulo the number of slots, selects the slot of its beacons.
 	slotIndex int
 	// sentAt, on the owner's clock, and receivedAt describe its newest datagram.
@@ -113,6 +122,12 @@ func (o *owner) isDeregistered() bool { return o.state == stateDeregistered }
 // isOverdue is the sign of a mass silence (F9).
 func (o *owner) isOverdue(now clock.Instant) bool {
 	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay)
+}
+
+// isReplaced reports whether o is overdue, and has been silent since before another process of its server started. Its
+// silence is then no sign of a fault of the network or of this monitor (F9).
+func (o *owner) isReplaced(now clock.Instant) bool {
+	return o.isOverdue(now) && o.receivedAt < o.server.startedAt
 }
 
 // isHeldDown is the sign of an overload (F13).

@@ -74,6 +74,9 @@ func (s *symptoms) update(now clock.Instant, owners []*owner) {
 	s.all = conditionCounts{}
 	clear(s.racks)
 	for _, o := range owners {
+		if o.isReplaced(now) {
+			continue
+		}
 		rack := s.racks[o.rackHash]
 		s.all.add(now, o)
 		rack.add(now, o)
