@@ -70,7 +70,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	e.promiser.dropFinishedVacancy(now, c)
 	e.observeEndedTerm(now, request)
 	hadStandby := e.standbys.checkStandbys(now, c)
-	id := e.waiters.put(c, e.sender, added)
+	id := e.waiters.put(now, c, e.sender, added)
 	if id == 0 {
 		return false
 	}

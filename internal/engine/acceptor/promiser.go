@@ -27,8 +27,10 @@ type promiser struct {
 	voter    *voter
 	// The promises after a release go first, because P5 allows them a fifth of the time of P4.
 	handoverQueue, sendQueue *channel.SendQueue
-	vacancies                sparseArray[vacancy]
-	timers                   timer.Heap[recordID]
+	// lastTurnQueue has those of them from maxSpacedTurn on. It overdraws the window, which crashed waiters could fill.
+	lastTurnQueue *channel.SendQueue
+	vacancies     sparseArray[vacancy]
+	timers        timer.Heap[recordID]
 
 	promises burstDetector
 	ordered  []orderedWaiter
@@ -255,7 +257,7 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			isAlone := position == 0 && (len(ordered) == 1 || ordered[1].tier == tierSilent)
 			w.flags &^= wire.FlagContested | wire.FlagAlone
 			w.flags |= wire.FlagContested.If(isContested) | wire.FlagAlone.If(isAlone)
-			p.promise(now, c, candidate, candidate.id != requester)
+			p.promise(now, c, candidate, turn, candidate.id != requester)
 		}
 	}
 }
@@ -285,7 +287,7 @@ func (p *promiser) findOfferTime(now clock.Instant, v *vacancy, first orderedWai
 	return max(v.freeAt, v.offeredAt, min(queuedUntil, v.freeAt.Add(timing.MaxBacklogWait)))
 }
 
-func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter, shouldPush bool) {
+func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter, turn int, shouldPush bool) {
 	v, w := p.findVacancy(c), p.waiters.get(candidate.id)
 	w.offer = offerQueued
 	isBurst := p.promises.observeEvent(now, p.sessions.heartbeatTimeout)
@@ -302,10 +304,14 @@ func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter
 	if candidate.tier == tierSilent {
 		p.sessions.channel.Suspect(peer)
 	}
-	if shouldPush && v.yieldUntil != 0 {
-		p.handoverQueue.Mark(peer, uint32(candidate.id))
-	} else if shouldPush {
+	switch {
+	case !shouldPush:
+	case v.yieldUntil == 0:
 		p.sendQueue.Mark(peer, uint32(candidate.id))
+	case turn < maxSpacedTurn:
+		p.handoverQueue.Mark(peer, uint32(candidate.id))
+	default:
+		p.lastTurnQueue.Mark(peer, uint32(candidate.id))
 	}
 }
 

@@ -45,6 +45,8 @@ type session struct {
 	path              pathEvidence
 	// waiterCount counts its waiters.
 	waiterCount int
+	// hasEvictedWaiter ends the session at the server's next request, so that it registers its waiters again (S1).
+	hasEvictedWaiter bool
 	// isClosing is set by wire.FlagClosing. The session stays open, so that an exit report finds its groups (R13).
 	isClosing bool
 	// backloggedAt is when the server last reported requests in its send queue.
@@ -95,7 +97,7 @@ func newSessionTable(config Config, pushes *channel.Channel) *sessionTable {
 // observeRequest returns the sender's session, which may be new, or nil at maxSessions.
 func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, header *wire.Header) *session {
 	s := t.open[header.Sender]
-	if s == nil || (header.EndsSession && header.Session == s.id) {
+	if s == nil || (header.EndsSession && header.Session == s.id) || (s.hasEvictedWaiter && header.SentAt > s.latestSentAt) {
 		if t.all.Len() >= maxSessions {
 			return nil
 		}

@@ -1,9 +1,14 @@
 package acceptor
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 const (
@@ -108,12 +113,12 @@ func (t *waiterTable) find(stored *slot, s *session) waiterID {
 }
 
 // put registers w in place of the earlier waiter of its session. It returns 0 at a limit.
-func (t *waiterTable) put(c *cursor, s *session, w waiter) waiterID {
+func (t *waiterTable) put(now clock.Instant, c *cursor, s *session, w waiter) waiterID {
 	id := t.find(c.slot, s)
 	if id != 0 {
 		w.next = t.get(id).next
 	} else {
-		if t.count >= MaxWaiters || len(t.list(c.slot)) >= MaxWaitersPerVolume {
+		if t.count >= MaxWaiters || (len(t.list(c.slot)) >= MaxWaitersPerVolume && !t.evictSilentWaiter(now, c.slot)) {
 			return 0
 		}
 		id = t.allocate()
@@ -126,6 +131,16 @@ func (t *waiterTable) put(c *cursor, s *session, w waiter) waiterID {
 	w.record = c.id
 	*t.get(id) = w
 	return id
+}
+
+// evictSilentWaiter removes the waiter that has been silent longest, if it has missed a heartbeat (S1).
+func (t *waiterTable) evictSilentWaiter(now clock.Instant, stored *slot) bool {
+	s := t.getSession(slices.MinFunc(t.list(stored), func(a, b waiterID) int { return cmp.Compare(t.getSession(a).aliveAt, t.getSession(b).aliveAt) }))
+	if t.sessions.isAlive(now, s) {
+		return false
+	}
+	s.hasEvictedWaiter = true
+	return t.withdraw(stored, s, math.MaxUint64)
 }
 
 func (t *waiterTable) allocate() waiterID {
