@@ -26,6 +26,8 @@ type request struct {
 	// Session has only a token for methodOpenSession.
 	Session Session `json:"session,omitzero"`
 	Update  update  `json:"update,omitzero"`
+	// FirstCopyCount is the sender's anonymousMembers.countFirstCopies, for methodGetReport.
+	FirstCopyCount int `json:"first_copy_count,omitzero"`
 }
 
 type response struct {
@@ -43,6 +45,8 @@ type report struct {
 	IsChanging bool         `json:"is_changing,omitzero"`
 	Counter    writeCounter `json:"counter"`
 	Version    dataVersion  `json:"version"`
+	// server is the name under which Copy.collectReports has reached the copy.
+	server string
 	// EqualVersions had equal data at the end of this copy's last term.
 	EqualVersions []dataVersion `json:"equal_versions,omitzero"`
 }
@@ -71,6 +75,8 @@ type mirroredWrite struct {
 	Extent       Extent   `json:"extent"`
 	Position     position `json:"position"`
 	Acknowledged position `json:"acknowledged"`
+	// Finished is the last write up to which the primary had none in progress. A primary that acknowledges in any order omits it.
+	Finished position `json:"finished,omitzero"`
 }
 
 // sessionPayload travels in Session.ID, which every transport forwards. At most one field is set.
@@ -159,7 +165,7 @@ func (h *Host) HandleCall(ctx context.Context, message []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil { // A late methodOpenSession would end the session of its repetition.
 		return nil, err
 	}
-	answer, err := c.handleRequest(r)
+	answer, err := c.handleRequest(ctx, r)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
@@ -103,16 +104,41 @@ func (pairTransport) canPing() bool { return false }
 
 // OpenSession answers Peer.OpenSession. It begins a session with the primary that has token, after the writes of earlier
 // ones have finished. For the token 0, which no lease has, it only describes this copy.
-func (c *Copy) OpenSession(_ context.Context, token uint64) (Session, error) {
+func (c *Copy) OpenSession(ctx context.Context, token uint64) (Session, error) {
 	r := request{Method: methodOpenSession, Session: Session{Token: token}}
 	if token == 0 {
 		r.Method = methodGetReport
 	}
-	answer, err := c.handleRequest(r)
+	answer, err := c.handleRequest(ctx, r)
 	if err != nil {
 		return Session{}, err
 	}
 	return answer.Session.addPayload(sessionPayload{Report: &answer.Report}), nil
+}
+
+// pairAnswer is the generation of a primary without replica sets, at the first write of a session.
+type pairAnswer struct {
+	mutex      sync.Mutex
+	sessionID  string
+	generation volease.Generation
+}
+
+// askPairPrimary returns a test of whether the writes of session rebuild a copy with a given set, because a primary without
+// replica sets announces no rebuild. Without an answer, they do unless the copy has a generation of that term.
+func (c *Copy) askPairPrimary(session Session) (isStale func(replicaSet) bool) {
+	a := &c.pairAnswer
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.sessionID != session.ID {
+		ctx, cancel := context.WithTimeout(context.Background(), c.host.config.PeerTimeout/promptAnswersPerTimeout)
+		defer cancel()
+		answer, err := c.sendRequest(ctx, pairServer, request{Method: methodGetReport})
+		if a.sessionID, a.generation = session.ID, answer.Report.Generation; err != nil {
+			a.generation = volease.Generation{Token: session.Token}
+		}
+	}
+	generation := a.generation
+	return func(s replicaSet) bool { return !s.hasAtLeast(generation) }
 }
 
 // AdoptGeneration answers Peer.AdoptGeneration. It stores the primary's generation and replica set (G1).
@@ -126,7 +152,7 @@ func (c *Copy) AdoptGeneration(_ context.Context, session Session, generation vo
 	case generation == volease.Generation{}:
 		return c.applyUpdate(session, update{})
 	default: // During a rolling upgrade, the primary may not have replica sets.
-		set := pairState{HasGeneration: true, Generation: generation}.convertToSet(c.id)
+		set := pairState{HasGeneration: true, Generation: generation}.convertToSet(c.ID())
 		return c.applyUpdate(session, update{Set: &set})
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -14,15 +15,22 @@ func newDataVersion() dataVersion { return dataVersion(rand.Text()) }
 
 func (c *Copy) setVersion(version dataVersion) { c.version.Store(&version) }
 
-func (c *Copy) handleRequest(r request) (answer response, err error) {
+func (c *Copy) handleRequest(ctx context.Context, r request) (answer response, err error) {
 	if err := c.config.CheckData(); err != nil {
 		return answer, err
 	}
 	switch r.Method {
 	case methodGetReport:
+		if err := c.raiseFirstCopyCount(r.FirstCopyCount); err != nil {
+			return answer, err
+		}
 		answer.Report, err = c.buildReport()
 		answer.Report.Checkpoints = nil
 	case methodOpenSession:
+		if err := c.sessionSlot.Acquire(ctx, 1); err != nil {
+			return answer, err
+		}
+		defer c.sessionSlot.Release(1)
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
@@ -40,7 +48,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 func (c *Copy) buildReport() (report, error) {
 	snapshot := c.state.getSnapshot()
 	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
-	r.Servers, r.ServerName = nil, c.host.config.Client.Name()
+	r.ID, r.BirthID, r.Servers, r.ServerName = r.getMemberID(), "", nil, c.host.config.Client.Name()
 	return r, snapshot.err
 }
 
@@ -57,7 +65,7 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 		if err := write(); err != nil || payload.Write == nil {
 			return err
 		}
-		return c.counter.raiseTo(writeCounter{Begun: payload.Write.Position, Acknowledged: payload.Write.Acknowledged})
+		return c.counter.raiseTo(writeCounter{Begun: c.appliedWrites.addWrite(*payload.Write), Acknowledged: payload.Write.Acknowledged})
 	})
 }
 
@@ -72,7 +80,8 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 		return c.markIntent(*w)
 	case payload.Report != nil: // A primary without replica sets returns the session as it got it, and states no extent.
 		c.setVersion(newDataVersion())
-		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || !s.HasGeneration })
+		isStale := c.askPairPrimary(session)
+		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || isStale(s.replicaSet) })
 	default:
 		return nil
 	}

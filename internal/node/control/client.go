@@ -156,6 +156,15 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	response, err := c.roundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return c.readResponse(response, signed, spec)
+}
+
+func (c Client) roundTrip(request *http.Request) (*http.Response, error) {
 	// A bare transport uses no proxy and follows no redirect.
 	transport := &http.Transport{
 		DialContext: c.dial, DisableKeepAlives: true, DisableCompression: true,
@@ -163,10 +172,9 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("call %s: %w", spec.address, err)
+		return nil, fmt.Errorf("call %s: %w", request.URL.Host, err)
 	}
-	defer response.Body.Close()
-	return readResponse(response, signed, spec)
+	return response, nil
 }
 
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -178,16 +186,20 @@ func (c Client) dial(ctx context.Context, network, address string) (net.Conn, er
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-func readResponse(response *http.Response, signed exchange, spec call) ([]byte, error) {
-	if response.StatusCode == http.StatusUnauthorized {
-		return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring", ErrUnauthenticated, spec.address, signed.auth.KeyID)
-	}
+func (c Client) readResponse(response *http.Response, signed exchange, spec call) ([]byte, error) {
 	body, err := io.ReadAll(io.LimitReader(response.Body, spec.maxResponseSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read response from %s: %w", spec.address, err)
 	}
 	if int64(len(body)) > spec.maxResponseSize {
 		return nil, fmt.Errorf("response from %s exceeds %d bytes", spec.address, spec.maxResponseSize)
+	}
+	if response.StatusCode == http.StatusUnauthorized && string(bytes.TrimSpace(body)) == ErrUnauthenticated.Error() {
+		// Earlier releases name no cluster.
+		if cluster := response.Header.Get(clusterHeader); cluster != "" && cluster != c.Keyring.ClusterID.String() {
+			return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring, and belongs to another cluster", ErrUnauthenticated, spec.address, signed.auth.KeyID)
+		}
+		return nil, fmt.Errorf("%w: %s does not accept key %d of this keyring", ErrKeyRejected, spec.address, signed.auth.KeyID)
 	}
 	expected := signed.computeResponseAuth(response.StatusCode, body)
 	if !hmac.Equal([]byte(expected), []byte(response.Header.Get(responseAuthHeader))) {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/datafile"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -100,7 +99,7 @@ func (c *volumeCopy) serveWrite(ctx context.Context, argument rpc.Message) (rpc.
 	defer c.writeMutex.Unlock()
 	// A write of a part of a sector needs the rest of it. If that is damaged, the write must not end the term.
 	for _, boundary := range []int64{argument.Offset, argument.Offset + int64(len(argument.Data))} {
-		if boundary%datafile.SectorSize != 0 {
+		if c.needsReadBeforeWrite(boundary) {
 			err = errors.Join(err, c.readData(ctx, term, make([]byte, 1), boundary, c.repairDamage))
 		}
 	}
@@ -112,7 +111,11 @@ func (c *volumeCopy) serveWrite(ctx context.Context, argument rpc.Message) (rpc.
 
 // writeData writes to all copies. The caller holds writeMutex.
 func (c *volumeCopy) writeData(ctx context.Context, term *replica.Term, session replica.Session, data []byte, offset int64) error {
-	writeLocal := func() error { return c.data.Write(data, offset) }
+	writeLocal := func() error {
+		startTime := time.Now()
+		defer func() { c.localWriteDuration.Store(int64(time.Since(startTime))) }()
+		return c.data.Write(data, offset)
+	}
 	writePeer := func(ctx context.Context, session replica.Session) error {
 		return c.mirrorWrite(ctx, session, data, offset)
 	}
