@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -24,9 +25,17 @@ func (p *acceptorProcess) requestFloorReport(member placement.Acceptor) {
 		}
 		report := tokenfloor.Report{
 			HighestCounter: peer.engine.GetStatus(peer.host.machine.Now()).HighestCounter,
-			VolumeFloors:   peer.engine.CopyVolumeFloors(),
 			WallClock:      peer.host.readWallClock(),
 		}
-		p.host.acceptorNode.Submit(func(now clock.Instant) { p.keeper.ObserveReport(now, member.ID, report) })
+		pages := []wire.RecoveryPage{peer.engine.ReadRecoveryPage(wire.RecoveryRequest{})}
+		for pageIndex := uint32(1); pageIndex < pages[0].PageCount; pageIndex++ {
+			pages = append(pages, peer.engine.ReadRecoveryPage(wire.RecoveryRequest{PageIndex: pageIndex}))
+		}
+		p.host.acceptorNode.Submit(func(now clock.Instant) {
+			p.keeper.ObserveReport(now, member.ID, report)
+			for _, page := range pages {
+				p.keeper.ObserveVolumeFloors(now, member.ID, page.IterateFloors)
+			}
+		})
 	})
 }

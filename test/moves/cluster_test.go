@@ -15,6 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -125,8 +126,12 @@ func (m *member) requestFloorReport(peer *member) {
 	keeper := m.keeper
 	m.ScheduleAction(exchangeDuration, func() {
 		if peer.isReachable() && m.keeper == keeper {
-			report := tokenfloor.Report{HighestCounter: peer.GetStatus().HighestCounter, VolumeFloors: peer.Engine.CopyVolumeFloors()}
-			m.Submit(func(now clock.Instant) { keeper.ObserveReport(now, peer.GetID(), report) })
+			report := tokenfloor.Report{HighestCounter: peer.GetStatus().HighestCounter}
+			onlyPage := peer.Engine.ReadRecoveryPage(wire.RecoveryRequest{})
+			m.Submit(func(now clock.Instant) {
+				keeper.ObserveReport(now, peer.GetID(), report)
+				keeper.ObserveVolumeFloors(now, peer.GetID(), onlyPage.IterateFloors)
+			})
 		}
 	})
 }

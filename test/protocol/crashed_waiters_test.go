@@ -70,8 +70,8 @@ func TestFullTableKeepsLiveWaitersAndAdmitsStandbyOnceOneIsSilent(t *testing.T) 
 	standby := c.b.Acquire(volume)
 	c.RunFor(leaseDuration)
 	for index, member := range c.Acceptors {
-		if member.Inspect(volume).WaiterCount != len(servers) || member.GetStatus().Counters.Refusals == 0 {
-			t.Fatalf("acceptor %d has the record %+v, expected %d waiters and a refusal", index, member.Inspect(volume), len(servers))
+		if !member.Inspect(volume).IsWaiterListFull || isWaiting(member, "b") {
+			t.Fatalf("acceptor %d has the record %+v, expected a full list without b", index, member.Inspect(volume))
 		}
 	}
 	for _, server := range servers {

@@ -1,7 +1,7 @@
 package acceptor
 
 import (
-	"maps"
+	"iter"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
@@ -137,21 +137,15 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 // Renewals are exempt (R5). It may be called from Config.OnNewerMap.
 func (e *Engine) RaiseFloor(floor uint64) { e.store.raiseFloor(floor) }
 
-// RaiseVolumeFloors is RaiseFloor for single volumes. floors is a result of a peer's CopyVolumeFloors.
-func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
+// RaiseVolumeFloors is RaiseFloor for single volumes.
+func (e *Engine) RaiseVolumeFloors(floors iter.Seq2[placement.VolumeKey, uint64]) {
 	for key, floor := range floors {
 		e.store.raiseVolumeFloor(key, floor)
 	}
 }
 
-// CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
-func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
-	floors := map[placement.VolumeKey]uint64{}
-	for pageIndex := range e.store.volumeFloors.pages {
-		maps.Insert(floors, e.store.volumeFloors.iteratePage(pageIndex))
-	}
-	return floors
-}
+// HasVolumeFloors reports whether Status.HighestCounter does not cover some volume. ReadRecoveryPage lists those.
+func (e *Engine) HasVolumeFloors() bool { return e.store.volumeFloors.countEntries() > 0 }
 
 // SetKeyring replaces the keys.
 func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }

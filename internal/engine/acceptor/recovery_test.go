@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"maps"
 	"runtime"
 	"testing"
 	"time"
@@ -103,7 +104,7 @@ func TestRecoveredGenerationRaisesFloors(t *testing.T) {
 	const sharedFloor, volumeFloor = 1000, paxoslease.MaxCounter - 1
 	c := newRecoveringCell(2)
 	c.members[1].RaiseFloor(sharedFloor)
-	c.members[1].RaiseVolumeFloors(map[placement.VolumeKey]uint64{makeKey(1): volumeFloor})
+	c.members[1].RaiseVolumeFloors(maps.All(map[placement.VolumeKey]uint64{makeKey(1): volumeFloor}))
 	c.answerRequest()
 	c.answerRequest()
 	c.requireRecovered(t, 2)

@@ -85,6 +85,8 @@ type RecordView struct {
 	TimeLeft        time.Duration
 	TombstoneCount  int
 	WaiterCount     int
+	// IsWaiterListFull is set if a further waiter would be refused.
+	IsWaiterListFull bool
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
 	// IsUnrenewed is set until the holder's first renewal, which proves a grant.
@@ -103,6 +105,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 	var record cursor
 	e.store.load(&key, &record)
 	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
+	view.IsWaiterListFull = view.WaiterCount >= MaxWaitersPerVolume && e.waiters.findSilentSession(now, record.slot) == nil
 	view.Generation, view.StaleCandidates = e.generations.byKey.get(key).Highest, slices.Clone(e.staleCandidates.list(key))
 	if record.IsLive(now) {
 		holder := e.store.getSession(record.slot)

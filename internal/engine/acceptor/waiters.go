@@ -133,10 +133,20 @@ func (t *waiterTable) put(now clock.Instant, c *cursor, s *session, w waiter) wa
 	return id
 }
 
-// evictSilentWaiter removes the waiter that has been silent longest, if it has missed a heartbeat (S1).
+// findSilentSession returns the session of the waiter that has been silent longest, or nil if none has missed a heartbeat.
+// stored must have a waiter.
+func (t *waiterTable) findSilentSession(now clock.Instant, stored *slot) *session {
+	oldest := slices.MinFunc(t.list(stored), func(a, b waiterID) int { return cmp.Compare(t.getSession(a).aliveAt, t.getSession(b).aliveAt) })
+	if s := t.getSession(oldest); !t.sessions.isAlive(now, s) {
+		return s
+	}
+	return nil
+}
+
+// evictSilentWaiter reports whether it has made room in a full list (S1).
 func (t *waiterTable) evictSilentWaiter(now clock.Instant, stored *slot) bool {
-	s := t.getSession(slices.MinFunc(t.list(stored), func(a, b waiterID) int { return cmp.Compare(t.getSession(a).aliveAt, t.getSession(b).aliveAt) }))
-	if t.sessions.isAlive(now, s) {
+	s := t.findSilentSession(now, stored)
+	if s == nil {
 		return false
 	}
 	s.hasEvictedWaiter = true

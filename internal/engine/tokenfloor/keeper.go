@@ -1,6 +1,7 @@
 package tokenfloor
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ type Engine interface {
 	transport.Handler
 	Configure(m *placement.Map, canVote func(placement.CellID) bool)
 	RaiseFloor(floor uint64)
-	RaiseVolumeFloors(floors map[placement.VolumeKey]uint64)
+	RaiseVolumeFloors(floors iter.Seq2[placement.VolumeKey, uint64])
 }
 
 // Config describes one acceptor incarnation.
@@ -104,11 +105,33 @@ func (k *Keeper) findOpenReboundCells(m *placement.Map) map[placement.CellID]boo
 
 // ObserveReport takes the answer to Config.AskPeer.
 func (k *Keeper) ObserveReport(now clock.Instant, peer placement.MemberID, report Report) {
-	k.config.Engine.RaiseVolumeFloors(report.VolumeFloors)
 	isOverdue := k.survey.addReport(now, peer, report)
 	if isOverdue {
 		k.config.Engine.RaiseFloor(report.HighestCounter)
 	}
+	k.updateAt = now
+}
+
+// BeginVolumeFloors follows the report of a peer that has floors of single volumes. Unless a read of them is in progress, it
+// returns true. The driver then passes each page to ObserveVolumeFloors, and calls EndVolumeFloors, also after a failure.
+func (k *Keeper) BeginVolumeFloors(now clock.Instant, peer placement.MemberID) bool {
+	read := &k.survey.peers[peer].volumeFloors
+	if read.isInProgress {
+		return false
+	}
+	read.isInProgress, read.progressAt = true, now
+	return true
+}
+
+// ObserveVolumeFloors takes one page of the floors of peer.
+func (k *Keeper) ObserveVolumeFloors(now clock.Instant, peer placement.MemberID, floors iter.Seq2[placement.VolumeKey, uint64]) {
+	k.config.Engine.RaiseVolumeFloors(floors)
+	k.survey.peers[peer].volumeFloors.progressAt = now
+}
+
+// EndVolumeFloors ends the read that BeginVolumeFloors has begun.
+func (k *Keeper) EndVolumeFloors(now clock.Instant, peer placement.MemberID) {
+	k.survey.peers[peer].volumeFloors = floorRead{isRepeated: true}
 	k.updateAt = now
 }
 
@@ -175,8 +198,13 @@ func (k *Keeper) findAnswerDeadline(peers []placement.MemberID) clock.Instant {
 	timeout := min(k.clusterMap.Timing.LeaseDuration, placement.DefaultLeaseDuration) / 50
 	var deadline clock.Instant
 	for _, peer := range peers {
-		if state := k.survey.peers[peer]; !state.isAnswered {
+		state := k.survey.peers[peer]
+		if !state.isAnswered {
 			deadline = max(deadline, state.askedAt.Add(timeout))
+		}
+		// Repeated reads of several peers can overlap forever. A page gets the time that the first report has had.
+		if read := state.volumeFloors; read.isInProgress && !read.isRepeated {
+			deadline = max(deadline, read.progressAt.Add(k.restartWait/4))
 		}
 	}
 	return deadline

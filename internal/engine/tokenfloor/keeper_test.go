@@ -2,6 +2,8 @@ package tokenfloor
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -35,7 +37,7 @@ func (*fixture) Receive(clock.Instant, transport.Datagram) {}
 func (*fixture) Advance(clock.Instant) clock.Instant       { return clock.Never }
 func (f *fixture) RaiseFloor(floor uint64)                 { f.floor = max(f.floor, floor) }
 
-func (*fixture) RaiseVolumeFloors(map[placement.VolumeKey]uint64) {}
+func (*fixture) RaiseVolumeFloors(iter.Seq2[placement.VolumeKey, uint64]) {}
 func (f *fixture) Configure(_ *placement.Map, canVote func(placement.CellID) bool) {
 	f.isVoting = canVote(0)
 }
@@ -165,4 +167,46 @@ func TestMissedJointStepAsksPeersFirst(t *testing.T) {
 	}
 	f.runFor(0)
 	f.requireState(true, wallOrigin+year)
+}
+
+// beginVolumeFloors answers the requests of the restart wait, and begins to read the pages of the first peer.
+func (f *fixture) beginVolumeFloors() placement.MemberID {
+	f.Helper()
+	f.runFor(restartWait - time.Second)
+	peer := f.asked[0]
+	for len(f.asked) > 0 {
+		f.answerRequest(0, 0)
+	}
+	if !f.keeper.BeginVolumeFloors(f.now, peer) || f.keeper.BeginVolumeFloors(f.now, peer) {
+		f.Fatal("expected exactly one read of a peer at a time")
+	}
+	return peer
+}
+
+func TestFirstVoteWaitsForLastPageOfVolumeFloors(t *testing.T) {
+	f := newFixture(t, 0)
+	peer := f.beginVolumeFloors()
+	for range 20 {
+		f.runFor(time.Second)
+		for len(f.asked) > 0 {
+			f.answerRequest(0, 0)
+		}
+		f.keeper.ObserveVolumeFloors(f.now, peer, maps.All(map[placement.VolumeKey]uint64{}))
+		f.requireState(false, 0)
+	}
+	f.keeper.EndVolumeFloors(f.now, peer)
+	f.keeper.BeginVolumeFloors(f.now, peer) // A repeated read delays no vote.
+	f.runFor(0)
+	f.requireState(true, f.readWallClock())
+}
+
+func TestPeerThatSendsNoFurtherPageDelaysFirstVoteBriefly(t *testing.T) {
+	f := newFixture(t, 0)
+	f.beginVolumeFloors()
+	f.runFor(restartWait / 4)
+	for len(f.asked) > 0 {
+		f.answerRequest(0, 0)
+	}
+	f.runFor(0)
+	f.requireState(true, f.readWallClock())
 }

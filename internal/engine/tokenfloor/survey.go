@@ -12,8 +12,6 @@ import (
 // Report is a peer's answer.
 type Report struct {
 	HighestCounter uint64
-	// VolumeFloors holds the highest counter of each volume that HighestCounter does not cover.
-	VolumeFloors map[placement.VolumeKey]uint64
 	// WallClock is in microseconds since 1970.
 	WallClock int64
 }
@@ -25,8 +23,17 @@ type peerState struct {
 	// isOverdue is set if the floor was raised while the request was unanswered.
 	isOverdue bool
 	// wallClock arrived at receivedAt, and is 0 without a reading.
-	wallClock  int64
-	receivedAt clock.Instant
+	wallClock    int64
+	receivedAt   clock.Instant
+	volumeFloors floorRead
+}
+
+// floorRead is the read, page by page, of the floors that a peer's HighestCounter does not cover.
+type floorRead struct {
+	// isRepeated is set once an earlier read has ended.
+	isInProgress, isRepeated bool
+	// progressAt is when the read began, or its latest page arrived.
+	progressAt clock.Instant
 }
 
 // survey collects the peers' reports.
@@ -55,7 +62,7 @@ func (s *survey) addReport(now clock.Instant, peer placement.MemberID, report Re
 	s.highestCounter = max(s.highestCounter, report.HighestCounter)
 	state := s.peers[peer]
 	isOverdue := state.isOverdue
-	*state = peerState{askedAt: state.askedAt, isAnswered: true, wallClock: report.WallClock, receivedAt: now}
+	*state = peerState{askedAt: state.askedAt, isAnswered: true, wallClock: report.WallClock, receivedAt: now, volumeFloors: state.volumeFloors}
 	return isOverdue
 }
 

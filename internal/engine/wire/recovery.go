@@ -69,6 +69,11 @@ func (p RecoveryPage) IterateEntries(yield func(RecoveryEntry) bool) {
 	}
 }
 
+// IterateFloors yields the key and the floor of each entry.
+func (p RecoveryPage) IterateFloors(yield func(placement.VolumeKey, uint64) bool) {
+	p.IterateEntries(func(entry RecoveryEntry) bool { return yield(entry.Key, entry.Floor) })
+}
+
 func (d *decoder) readRecoveryEntry() (entry RecoveryEntry) {
 	copy(entry.Key[:], d.readBytes(len(entry.Key)))
 	entry.Cell = placement.CellID(d.readVarint(placement.MaxCellCount - 1))

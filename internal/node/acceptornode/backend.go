@@ -41,7 +41,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 		record = control.Record{
 			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
-			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
+			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount, IsWaiterListFull: view.IsWaiterListFull,
 			IsOverdue: view.IsOverdue, IsUnrenewed: view.IsUnrenewed, Generation: view.Generation.String(),
 			HolderFailover: control.ClassifyCoverage(view.HolderCoverage), LapsedHolder: view.LapsedHolder,
 		}

@@ -109,10 +109,13 @@ func (c Client) CompareVersions(ctx context.Context, peer placement.Acceptor, ow
 	return versions, nil
 }
 
-// GetFloorReport returns peer's highest counters and wall clock.
+// GetFloorReport returns peer's highest counter and wall clock.
 func (c Client) GetFloorReport(ctx context.Context, peer placement.Acceptor) (FloorReport, error) {
 	var report FloorReport
-	request := call{method: http.MethodGet, address: peer.Address.String(), path: floorPath, timeout: documentTimeout, maxResponseSize: maxFloorReportSize}
+	request := call{
+		method: http.MethodGet, address: peer.Address.String(), path: floorPath, query: url.Values{omitVolumeFloorsParameter: {"true"}},
+		timeout: documentTimeout, maxResponseSize: maxFloorReportSize,
+	}
 	err := c.requestJSON(ctx, request, &report)
 	return report, err
 }

@@ -69,7 +69,9 @@ func (b *fakeBackend) ReadRecoveryPage(context.Context, wire.RecoveryRequest) (w
 
 func (b *fakeBackend) RequestRecovery(context.Context, []placement.MemberID) error { return nil }
 
-func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
+func (b *fakeBackend) GetFloorReport(context.Context, bool) (FloorReport, error) {
+	return FloorReport{}, nil
+}
 
 func (b *fakeBackend) NewClient() Client { return Client{Keyring: b.GetKeyring()} }
 

@@ -19,6 +19,9 @@ const (
 	floorPath   = "/v1/floor"
 )
 
+// omitVolumeFloorsParameter asks for a FloorReport without VolumeFloors.
+const omitVolumeFloorsParameter = "omit_volume_floors"
+
 // maxMessageSize limits every body that is not a map document.
 const maxMessageSize = 64 << 10
 
@@ -177,6 +180,8 @@ type Record struct {
 	Token           uint64         `json:"token"`
 	TimeLeft        time.Duration  `json:"time_left_ns"`
 	TombstoneCount  int            `json:"tombstone_count"`
+	// IsWaiterListFull is set if the acceptor would refuse a further waiter for the volume.
+	IsWaiterListFull bool `json:"waiter_list_full,omitempty"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
 	// IsUnrenewed is set until the first renewal by Holder, which proves that it has begun a term.
@@ -214,7 +219,9 @@ type Versions struct {
 // FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.
 type FloorReport struct {
 	HighestCounter uint64 `json:"highest_counter"`
-	// VolumeFloors holds the highest counter of each volume that HighestCounter does not cover.
+	// HasVolumeFloors tells that HighestCounter does not cover some volumes. The recovery pages list them.
+	HasVolumeFloors bool `json:"has_volume_floors,omitempty"`
+	// VolumeFloors holds their highest counters if either acceptor is of release d0ca6e42, which lacks omitVolumeFloorsParameter.
 	VolumeFloors map[placement.VolumeKey]uint64 `json:"volume_floors,omitempty"`
 	// WallClock is in microseconds since 1970.
 	WallClock int64 `json:"wall_clock_us"`

@@ -41,7 +41,7 @@ type Backend interface {
 	RequestRecovery(ctx context.Context, members []placement.MemberID) error
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
-	GetFloorReport(ctx context.Context) (FloorReport, error)
+	GetFloorReport(ctx context.Context, omitsVolumeFloors bool) (FloorReport, error)
 	// NewClient returns a client with the acceptor's credentials.
 	NewClient() Client
 	// HandleCommitRequest returns once the state that the reply describes is synced and enforced.
@@ -179,7 +179,7 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 	case "GET " + censusPath:
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
-		return encodeResult(h.backend.GetFloorReport(ctx))
+		return encodeResult(h.backend.GetFloorReport(ctx, request.URL.Query().Has(omitVolumeFloorsParameter)))
 	case "POST " + recoveryPagePath:
 		return h.serveRecoveryPage(ctx, body)
 	case "GET " + pathReportsPath:

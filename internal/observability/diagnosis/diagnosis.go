@@ -103,7 +103,7 @@ func findMajorityRecord(cell placement.Cell, members []Member) control.Record {
 // that is being renewed although its holder does not confirm. Each may be zero.
 func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
 	diagnosis, explanation = diagnoseRecords(cell, members, held, renewed)
-	return diagnosis, explanation + describeFailover(members, diagnosis)
+	return diagnosis, explanation + describeFailover(members, diagnosis) + describeFullWaiterLists(members)
 }
 
 func diagnoseRecords(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
