@@ -1,7 +1,7 @@
 package acceptor
 
 import (
-	"maps"
+	"iter"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
@@ -96,6 +96,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
 	e.waiters = waiterTable{sessions: e.sessions}
 	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
+	e.promiser.lastTurnQueue = e.channel.AddSendQueue(channel.PriorityUrgent, pushClass, e.promiser.encodePush)
 	e.promiser.handoverQueue = e.channel.AddSendQueue(channel.PriorityHigh, pushClass, e.promiser.encodePush)
 	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
 	e.checker.pingQueue = e.channel.AddSendQueue(channel.PriorityHigh, pushClass, e.checker.encodePing)
@@ -136,21 +137,15 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 // Renewals are exempt (R5). It may be called from Config.OnNewerMap.
 func (e *Engine) RaiseFloor(floor uint64) { e.store.raiseFloor(floor) }
 
-// RaiseVolumeFloors is RaiseFloor for single volumes. floors is a result of a peer's CopyVolumeFloors.
-func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
+// RaiseVolumeFloors is RaiseFloor for single volumes.
+func (e *Engine) RaiseVolumeFloors(floors iter.Seq2[placement.VolumeKey, uint64]) {
 	for key, floor := range floors {
 		e.store.raiseVolumeFloor(key, floor)
 	}
 }
 
-// CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
-func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
-	floors := map[placement.VolumeKey]uint64{}
-	for pageIndex := range e.store.volumeFloors.pages {
-		maps.Insert(floors, e.store.volumeFloors.iteratePage(pageIndex))
-	}
-	return floors
-}
+// HasVolumeFloors reports whether Status.HighestCounter does not cover some volume. ReadRecoveryPage lists those.
+func (e *Engine) HasVolumeFloors() bool { return e.store.volumeFloors.countEntries() > 0 }
 
 // SetKeyring replaces the keys.
 func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
