@@ -19,12 +19,17 @@ func (c *Client) FailoverTimeout() time.Duration { return c.config.FailoverTimeo
 // lease ends first, it returns Err, and if ctx ends first, its error. Only IsValid permits a write, so check it again.
 func (l *Lease) WaitUntilValid(ctx context.Context) error {
 	for !l.IsValid() {
+		resumed := l.resumed.getChannel()
 		// A deadline can pass while the event loop extends it. The engine then sees no suspension, and so no resumption.
-		changed := l.client.livenessChanged.getChannel()
+		var changed <-chan struct{}
+		if !l.isSuspended.Load() {
+			changed = l.client.livenessChanged.getChannel()
+		}
 		if l.IsValid() {
 			break
 		}
 		select {
+		case <-resumed:
 		case <-changed:
 		case <-l.Done():
 			return l.Err()
@@ -81,6 +86,12 @@ func (c *Client) configureFailover(config *clientengine.Config) {
 	}
 	config.FailoverTimeout, config.OnLiveness = c.config.FailoverTimeout, c.config.Harness.OnLiveness
 	config.OnLivenessChanged = func() { c.wakeWaiters(&c.livenessChanged) }
+	config.OnSuspended = func(claim *proposer.Claim) { getLease(claim).isSuspended.Store(true) }
+	config.OnResumed = func(_ Instant, claim *proposer.Claim) {
+		lease := getLease(claim)
+		lease.isSuspended.Store(false)
+		c.wakeWaiters(&lease.resumed)
+	}
 	if onValidity := c.config.Harness.OnValidity; onValidity != nil {
 		config.OnValidity = func(claim *proposer.Claim, fixedUntil, limit Instant) { onValidity(getLease(claim), fixedUntil, limit) }
 	}

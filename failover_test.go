@@ -104,6 +104,21 @@ func TestWaitUntilValidReturnsWithoutResumption(t *testing.T) {
 	}
 }
 
+// Each beacon's reply would wake all waiting requests of a server.
+func TestWaitDuringKnownSuspensionIgnoresLiveness(t *testing.T) {
+	f := newParallelFixture(t)
+	filter := &faultFilter{}
+	client := f.openSuspendableClient(filter)
+	lease := f.acquireValid(client)
+	f.suspendLease(filter, client, lease)
+	f.waitUntil("the engine has noticed the suspension", func() bool { return client.Stats().SuspendedCount == 1 || !lease.IsHeld() })
+	volease.TakeLivenessWaiters(client)
+	_ = lease.WaitUntilValid(newCancelledContext(t)) // Only its subscriptions matter.
+	if volease.TakeLivenessWaiters(client) && lease.IsHeld() {
+		t.Error("WaitUntilValid waits for the client's liveness, expected only the lease's resumption")
+	}
+}
+
 func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
 	f := newParallelFixture(t)
 	filter := &faultFilter{}

@@ -27,6 +27,9 @@ type Lease struct {
 	endReason       atomic.Uint32
 	ended           signal
 	releaseComplete signal
+	resumed         broadcast
+	// isSuspended is set while the engine knows of a suspension, whose end then fires resumed.
+	isSuspended atomic.Bool
 }
 
 // VolumeID returns the ID of the lease's volume.
