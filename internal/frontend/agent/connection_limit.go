@@ -102,7 +102,7 @@ func (l *connectionLimiter) addConnection(socket io.Closer, key clientKey) (adde
 	return added, evicted
 }
 
-// selectEviction returns an idle connection without leases, or else one of the client that has the most: the least recently
+// selectEviction returns a connection without leases, or else one of the client that has the most: the least recently
 // active of the lowest class. A protected connection yields only to a client that has fewer.
 func (l *connectionLimiter) selectEviction(added *connectionUsage) *connectionUsage {
 	selected, selectedClass := added, classProtected
@@ -112,7 +112,7 @@ func (l *connectionLimiter) selectEviction(added *connectionUsage) *connectionUs
 			continue
 		}
 		order := cmp.Compare(class, selectedClass)
-		if class != classIdle && selectedClass != classIdle {
+		if class > classBusy && selectedClass > classBusy {
 			order = cmp.Or(cmp.Compare(selected.client.connectionCount, usage.client.connectionCount), order)
 		}
 		if order < 0 || order == 0 && usage.activeAt.Before(selected.activeAt) {

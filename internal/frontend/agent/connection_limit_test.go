@@ -76,3 +76,19 @@ func TestConnectionLimitCostsOnlyLargestClient(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchConnectionsYieldToLargerClientWithLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holderPID = 1
+		limiter := newConnectionLimiter(4, slog.New(slog.DiscardHandler))
+		var closedPIDs []int
+		for _, pid := range []int{holderPID, holderPID, 2, 3, 4, holderPID} {
+			time.Sleep(minEvictionAge)
+			usage := limiter.admitConnection(closerFunc(func() { closedPIDs = append(closedPIDs, pid) }), clientKey{process: processKey{pid: pid}})
+			limiter.beginRequest(usage, pid == holderPID)
+		}
+		if expected := []int{2, 3}; !slices.Equal(closedPIDs, expected) {
+			t.Errorf("closed the connections of the processes %v, expected %v", closedPIDs, expected)
+		}
+	})
+}
