@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -81,7 +79,7 @@ func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []
 	s.client = client
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
 	if err = run(s, command.Context()); command.Context().Err() == nil {
-		err = errors.Join(err, s.findDeletedVolumes(command.Context()))
+		err = errors.Join(err, s.findDeletedVolumes(command.Context()), s.report.refuteDeletions(command.Context(), locateInventory(command, view)))
 	}
 	stopProgress()
 	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))
@@ -91,21 +89,6 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	job := s.job
 	job.Requests, job.OnResult = requests, s.report.addResult
 	s.report.beginPass(len(requests))
-	return s.client.RunHandovers(ctx, job)
-}
-
-// findDeletedVolumes corrects the failures of the volumes that have been deleted since. A standby that stops before its
-// holder, for example, fails a request at once.
-func (s *handoverSession) findDeletedVolumes(ctx context.Context) error {
-	failures := s.report.listFailures()
-	job := handover.Job{OnResult: func(result handover.Result) {
-		if result.Outcome == handover.OutcomeDeleted {
-			for _, failure := range failures[result.Volume] {
-				s.report.markDeleted(failure)
-			}
-		}
-	}}
-	job.Requests = handover.BuildRequests(slices.Collect(maps.Keys(failures)), handover.GoalDeleted, "")
 	return s.client.RunHandovers(ctx, job)
 }
 

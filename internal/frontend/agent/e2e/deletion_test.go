@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
@@ -17,6 +19,7 @@ func TestDeletionDuringHandovers(t *testing.T) {
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
 		"drain":            testDeletionEndsDrain,
 		"failure of evict": testDeletionCorrectsFailure,
+		"imported again":   testImportRefutesDeletion,
 	})
 }
 
@@ -64,4 +67,19 @@ func testDeletionCorrectsFailure(t *testing.T, c *cluster) {
 	close(isDeleted)
 	expectExitCode(t, evict, 0)
 	expectSubstrings(t, evict.GetOutput(), volumes[0]+"\thand_over\tdeleted\t", volumes[1]+"\thand_over\tmoved\t")
+}
+
+func testImportRefutesDeletion(t *testing.T, c *cluster) {
+	volume, inventoryFlag := c.createVolume(t), "--inventory-file="+filepath.Join(t.TempDir(), "volumes.csv")
+	c.deleteVolume(t, volume)
+	runEvict := func(expectedCode int, expectedOutcome string) {
+		evict := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "evict", "evicted", volume, inventoryFlag, "--timeout=2s"))
+		expectExitCode(t, evict, expectedCode)
+		expectSubstrings(t, evict.GetOutput(), volume+"\thand_over\t"+expectedOutcome+"\t")
+	}
+	runEvict(0, "deleted")
+	importCommand := exec.Command(c.binary, "--config", c.configFile, "volume", "import", "-", inventoryFlag)
+	importCommand.Stdin = strings.NewReader(volume + "\n")
+	testenv.RunCommand(t, testTimeout, importCommand)
+	runEvict(1, "no_primary")
 }

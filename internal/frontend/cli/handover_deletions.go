@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// inventoryUpdateDelay is the time that a running deletion gets to update the inventory after it has told the acceptors.
+const inventoryUpdateDelay = time.Second
+
+// findDeletedVolumes corrects the failures of the volumes that have been deleted since. A standby that stops before its
+// holder, for example, fails a request at once.
+func (s *handoverSession) findDeletedVolumes(ctx context.Context) error {
+	failures := s.report.listFailures()
+	job := handover.Job{OnResult: func(result handover.Result) {
+		if result.Outcome == handover.OutcomeDeleted {
+			for _, failure := range failures[result.Volume] {
+				s.report.markDeleted(failure)
+			}
+		}
+	}}
+	job.Requests = handover.BuildRequests(slices.Collect(maps.Keys(failures)), handover.GoalDeleted, "")
+	return s.client.RunHandovers(ctx, job)
+}
+
+// refuteDeletions fails the requests for volumes that the inventory has again. The acceptors learn of that only at the
+// next grant. No job may be running.
+func (r *handoverReport) refuteDeletions(ctx context.Context, file inventory.File) error {
+	if r.counts[handover.OutcomeDeleted] == 0 {
+		return nil
+	}
+	listed, err := r.listDeletedInInventory(ctx, file)
+	if len(listed) > 0 {
+		time.Sleep(inventoryUpdateDelay)
+		listed, err = r.listDeletedInInventory(ctx, file)
+	}
+	for _, key := range listed {
+		result := r.results[key]
+		result.Outcome = handover.OutcomeNoPrimary
+		r.storeResult(key, result)
+	}
+	return err
+}
+
+func (r *handoverReport) listDeletedInInventory(ctx context.Context, file inventory.File) (listed []resultKey, err error) {
+	deleted := map[placement.VolumeKey][]resultKey{}
+	for key, result := range r.results {
+		if result.Outcome == handover.OutcomeDeleted {
+			deleted[key.volume] = append(deleted[key.volume], key)
+		}
+	}
+	ids, err := file.ListIDs(ctx)
+	if errors.Is(err, inventory.ErrNoInventory) {
+		return nil, nil
+	}
+	for _, id := range ids {
+		listed = append(listed, deleted[placement.GetVolumeKey(id)]...)
+	}
+	return listed, err
+}
