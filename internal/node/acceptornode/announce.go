@@ -5,8 +5,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -19,6 +21,8 @@ const (
 	announceInterval = 2 * time.Second
 	// announcerCount is the number of acceptors that compare versions with each retired one.
 	announcerCount = 5
+	// startRoundCount is the number of rounds of compareAfterStart in one restart wait.
+	startRoundCount = 10
 	// confirmationRetryInterval is the pause of confirmUpgradedDirectory after a round without a majority.
 	confirmationRetryInterval = time.Second
 )
@@ -26,7 +30,7 @@ const (
 // runAnnouncements compares versions with the peers in turn, and with the retired acceptors. That reaches an acceptor
 // whose map lists no running member: one that was off during a change, restored from a backup, or excluded behind a partition.
 func (n *Node) runAnnouncements() {
-	n.compareAfterStart()
+	n.goroutines.Go(n.compareAfterStart)
 	for round := rand.N(placement.MaxAcceptorCount); n.sleep(announceInterval/2 + rand.N(announceInterval)); round++ {
 		n.retryFailedWrite()
 		m := n.GetMap()
@@ -45,22 +49,52 @@ func (n *Node) runAnnouncements() {
 	}
 }
 
-// compareAfterStart compares versions with all peers and a sample of the other acceptors at once, so that their
-// answers arrive within the restart wait (M10). A later map can name further peers.
+// compareAfterStart compares versions with all peers and a sample of the other acceptors at once, and repeats the unanswered
+// calls until the restart wait ends (M10). No round waits for the preceding one, whose calls can outlast that wait.
 func (n *Node) compareAfterStart() {
-	for compared, m := (*placement.Map)(nil), n.GetMap(); m != compared && n.ctx.Err() == nil; compared, m = m, n.GetMap() {
-		isPeer, otherCount := n.findPeers(m), 0
-		var targets []placement.Acceptor
-		for _, index := range rand.Perm(len(m.Acceptors)) {
-			switch target := m.Acceptors[index]; {
-			case isPeer[target.ID]:
-				targets = append(targets, target)
-			case target.ID != n.id && otherCount < maxFetchAddresses:
-				targets, otherCount = append(targets, target), otherCount+1
-			}
+	var compared *placement.Map
+	var answered *sync.Map // It has the IDs of the acceptors that have answered under compared.
+	for m := n.GetMap(); m != nil; m = n.GetMap() {
+		if m != compared {
+			compared, answered = m, &sync.Map{}
 		}
-		control.CallEach(targets, n.compareVersions)
+		n.startComparisons(m, answered)
+		restartWait := paxoslease.ComputeRestartWait(m.Timing.MaxLeaseDuration)
+		if !n.sleep(restartWait/startRoundCount) || n.config.Platform.Clock.Now().Sub(n.voter.startedAt) >= restartWait {
+			return
+		}
 	}
+}
+
+// startComparisons begins one round of compareAfterStart, and does not wait for it.
+func (n *Node) startComparisons(m *placement.Map, answered *sync.Map) {
+	isPeer, sampleSize := n.findPeers(m), maxFetchAddresses
+	var targets, others []placement.Acceptor
+	for _, index := range rand.Perm(len(m.Acceptors)) {
+		target := m.Acceptors[index]
+		switch _, hasAnswered := answered.Load(target.ID); {
+		case target.ID == n.id, hasAnswered && isPeer[target.ID]:
+		case hasAnswered:
+			sampleSize--
+		case isPeer[target.ID]:
+			targets = append(targets, target)
+		default:
+			others = append(others, target)
+		}
+	}
+	targets = append(targets, others[:min(len(others), max(0, sampleSize))]...)
+	n.goroutines.Go(func() {
+		control.CallEach(targets, func(peer placement.Acceptor) (control.Versions, error) {
+			own := n.getVersions()
+			versions, err := n.newClient().CompareVersions(n.ctx, peer, own)
+			if err == nil || errors.Is(err, control.ErrUnauthenticated) {
+				if _, isDuplicate := answered.LoadOrStore(peer.ID, true); !isDuplicate {
+					n.handleComparison(peer, own, versions, err)
+				}
+			}
+			return versions, err
+		})
+	})
 }
 
 // confirmUpgradedDirectory lets the directory of a release with a map store vote once a majority of all acceptors have
@@ -110,6 +144,12 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 func (n *Node) compareVersions(peer placement.Acceptor) (control.Versions, error) {
 	own := n.getVersions()
 	versions, err := n.newClient().CompareVersions(n.ctx, peer, own)
+	n.handleComparison(peer, own, versions, err)
+	return versions, err
+}
+
+// handleComparison acts on the result of a call that has sent own to peer.
+func (n *Node) handleComparison(peer placement.Acceptor, own, versions control.Versions, err error) {
 	isForked := versions.IsForked || n.contradictsPeer(versions)
 	n.recordFork(peer, isForked)
 	switch {
@@ -118,10 +158,10 @@ func (n *Node) compareVersions(peer placement.Acceptor) (control.Versions, error
 	case err != nil || isForked:
 		n.logger.Debug("versions not compared", "peer", peer.Name, "forked", isForked, "error", err)
 	case versions.MapVersion > own.MapVersion:
-		_ = n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.requireVersion(now, versions.MapVersion) }) // It fails only if the loop is full or closed.
+		// It fails only if the loop is full or closed.
+		_ = n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.requireVersion(now, versions.MapVersion, versions.UnchangedCells) })
 		n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
 	}
-	return versions, err
 }
 
 // fetchMapWithoutKey adopts the later map of a peer that rejects the acceptor's key, which a rollback may have restored (M10).

@@ -59,5 +59,8 @@ func (b backend) CompareVersions(peer control.Versions) control.Versions {
 	b.node.requestMap(mapHint{version: peer.MapVersion, address: peer.Address})
 	own := b.node.getVersions()
 	own.IsForked = b.node.contradictsPeer(peer)
+	if !own.IsForked && peer.MapVersion < own.MapVersion {
+		own.UnchangedCells = control.FindUnchangedCells(b.node.GetMap(), peer.ID, peer.MapVersion)
+	}
 	return own
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,9 +43,11 @@ func TestNodeWithRemovedKeyLearnsLaterMap(t *testing.T) {
 	waitForEnrolment(t, c.restartNode(0), version)
 }
 
-func TestNodeThatCannotVerifyLaterMapDoesNotVote(t *testing.T) {
-	t.Parallel()
-	c := startActiveCluster(t)
+// restartBehindUnverifiableMap restarts the first node of a cluster with two cells, after versions that it cannot verify. They change cell 0.
+func restartBehindUnverifiableMap(t *testing.T) (c *testCluster, version uint64) {
+	t.Helper()
+	c = startClusterOfSize(t, 5, placement.Topology{Timing: testTiming, CellsPerPod: 2})
+	c.enrolNodes()
 	c.stopNodes(0)
 	c.operator.SigningKey = ed25519.NewKeyFromSeed([]byte("a seed of the second signing key"))
 	c.operator.TrustedKeys = slices.Concat(c.configs[0].PublicKey, placement.DerivePublicKey(c.operator.SigningKey))
@@ -54,15 +57,98 @@ func TestNodeThatCannotVerifyLaterMapDoesNotVote(t *testing.T) {
 	}
 	result, err := c.operator.ReplaceSigningKey(t.Context())
 	requireNoError(t, err)
+	changed, err := result.Map.DeriveNext(func(next *placement.Map) { slices.Reverse(next.Cells[0].Members) })
+	requireNoError(t, err)
+	for _, node := range c.nodes[1:] {
+		requireNoError(t, node.adoptMap(control.SignedMap{Map: changed, Document: placement.SignMap(changed, c.operator.SigningKey)}))
+	}
 	waitForState(t, c.restartNode(0), control.StateNotEnrolled, startedVersion)
-	if mayVote(t, c.nodes[0]) {
-		t.Fatal("the node with the outdated map votes")
+	return c, changed.Version
+}
+
+func listVotingCells(t *testing.T, node *Node) (cells []placement.CellID) {
+	t.Helper()
+	requireNoError(t, node.runOnLoop(t.Context(), func(clock.Instant) { cells = node.voter.votingCells }))
+	return cells
+}
+
+func requireVotingCells(t *testing.T, node *Node, expected ...placement.CellID) {
+	t.Helper()
+	if cells := listVotingCells(t, node); !slices.Equal(cells, expected) {
+		t.Fatalf("the node votes in the cells %v, expected %v", cells, expected)
 	}
+}
+
+// Bugs 703 and 910.
+func TestNodeThatCannotVerifyLaterMapVotesOnlyInUnchangedCells(t *testing.T) {
+	t.Parallel()
+	c, version := restartBehindUnverifiableMap(t)
+	requireVotingCells(t, c.nodes[0], 1)
 	c.configs[0].PublicKey = c.operator.TrustedKeys
-	waitForEnrolment(t, c.restartNode(0), result.Map.Version)
+	waitForEnrolment(t, c.restartNode(0), version)
+	requireVotingCells(t, c.nodes[0], 0, 1)
+}
+
+// No member has drained the change, so a vote would be safe.
+func TestNodeWithoutLaterMapVotesInChangedCell(t *testing.T) {
+	t.Parallel()
+	c, _ := restartBehindUnverifiableMap(t)
+	c.stopNodes(1, 2, 3, 4)
+	c.clock.advance(2 * restartWait)
+	var err error
 	if !mayVote(t, c.nodes[0]) {
-		t.Fatal("the node with the newest map does not vote")
+		err = errors.New("the isolated node casts no vote in the changed cell")
 	}
+	testenv.ExpectFailure(t, 912, err)
+}
+
+// A peer of an earlier release sends no UnchangedCells.
+func TestLaterAnswerAllowsUnchangedCells(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	node := c.nodes[0]
+	announceVersion := func(version uint64, unchanged control.CellRanges) {
+		requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.requireVersion(now, version, unchanged) }))
+	}
+	announceVersion(startedVersion+1, control.CellRanges{{0, 0}})
+	waitForEnrolment(t, node, startedVersion)
+	announceVersion(startedVersion+2, nil)
+	announceVersion(startedVersion+1, control.CellRanges{{0, 0}})
+	requireVotingCells(t, node)
+	c.clock.advance(2 * restartWait)
+	announceVersion(startedVersion+3, control.CellRanges{{0, 0}})
+	announceVersion(startedVersion+4, nil)
+	requireVotingCells(t, node, 0)
+}
+
+// stoppedClock never ends a restart wait.
+type stoppedClock struct{ now clock.Instant }
+
+func (c stoppedClock) Now() clock.Instant { return c.now }
+
+// Bug 911. The periodic comparison makes at most one call per second, and so cannot reach expectedCallCount within waitTimeout.
+func TestUnansweredComparisonsAreRepeatedDuringRestartWait(t *testing.T) {
+	t.Parallel()
+	const expectedCallCount = int64(2 * waitTimeout / time.Second)
+	c := startClusterOfSize(t, 5, placement.Topology{Timing: placement.Timing{LeaseDuration: 2 * time.Second, MaxLeaseDuration: 2 * time.Second}, CellsPerPod: 1})
+	c.enrolNodes()
+	c.stopNodes(0, 1, 2, 3, 4)
+	var callCount atomic.Int64
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/compare" {
+			callCount.Add(1)
+		}
+		panic(http.ErrAbortHandler)
+	})}
+	defer server.Close()
+	for _, config := range c.configs[1:] {
+		listener, err := net.Listen("tcp", config.Address.String())
+		requireNoError(t, err)
+		go func() { _ = server.Serve(listener) }()
+	}
+	c.configs[0].Platform.Clock = stoppedClock{c.clock.Now()}
+	c.restartNode(0)
+	testenv.WaitUntil(t, waitTimeout, "the node has repeated its comparisons", func() bool { return callCount.Load() >= expectedCallCount })
 }
 
 func TestLaterVersionEndsNoVoteAfterRestartWait(t *testing.T) {
@@ -70,7 +156,7 @@ func TestLaterVersionEndsNoVoteAfterRestartWait(t *testing.T) {
 	c := startActiveCluster(t)
 	c.clock.advance(2 * restartWait)
 	node := c.nodes[0]
-	requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.requireVersion(now, startedVersion+1) }))
+	requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.requireVersion(now, startedVersion+1, nil) }))
 	if !mayVote(t, node) {
 		t.Fatal("the node has stopped voting")
 	}
@@ -100,7 +186,7 @@ func TestMisconfiguredPeersStopNoVote(t *testing.T) {
 	defer server.Close()
 
 	node := c.restartNode(0)
-	node.compareAfterStart()
+	control.CallEach(c.first.Acceptors, node.compareVersions)
 	waitForEnrolment(t, node, startedVersion)
 	if !mayVote(t, node) {
 		t.Fatal("the node does not vote")

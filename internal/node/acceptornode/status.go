@@ -33,13 +33,14 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	var engine acceptor.Status
 	var drained consensus.MapID
 	var chain control.ChainStatus
+	var votingCellCount int
 	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
 		uptime, drained = now.Sub(n.voter.startedAt), n.maps.limitDrained(n.voter.drain.GetDrained(now))
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
-			chain = n.voter.getChainStatus(engine)
+			chain, votingCellCount = n.voter.getChainStatus(engine), len(n.voter.votingCells)
 		}
 	})
 	if err != nil {
@@ -58,7 +59,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		PrimaryKeyID: keys.PrimaryID, OldKeyUse: engine.OldKeyUse, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
 	if status.ChainStatus = chain; chain.MissingVersion != 0 {
-		status.IsEnrolled, status.VotingCellCount = false, 0
+		status.IsEnrolled, status.VotingCellCount = false, votingCellCount
 	}
 	status.InventoryCheck = n.getInventoryCheck()
 	for _, count := range engine.FailureCounts {

@@ -32,8 +32,10 @@ type voter struct {
 	enrolledCells, votingCells []placement.CellID
 	// requiredVersion is the latest version that a peer has announced during the restart wait.
 	requiredVersion uint64
-	refilledAt      clock.Instant
-	drain           consensus.Drain
+	// unchangedCells has the cells that are known to be equal in requiredVersion and in clusterMap.
+	unchangedCells map[placement.CellID]bool
+	refilledAt     clock.Instant
+	drain          consensus.Drain
 }
 
 // Receive implements transport.Handler.
@@ -69,18 +71,28 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, enrolledCells []p
 	v.drain.ObserveMap(v.node.config.Platform.Clock.Now(), m) // M4: now can precede a vote under the previous map.
 }
 
-// requireVersion postpones the first vote until the acceptor has version, because its disk may have been rolled back (M10).
-// It does nothing after the restart wait, so it ends no lease.
-func (v *voter) requireVersion(now clock.Instant, version uint64) {
-	if v.engine != nil && version > max(v.requiredVersion, v.clusterMap.Version) && v.engine.GetStatus(now).RestartWaitLeft > 0 {
-		v.requiredVersion = version
-		v.updateVotingCells(now)
+// requireVersion postpones the first vote in all cells but unchanged until the acceptor has version, because its disk may have
+// been rolled back (M10). After the restart wait it only allows further cells, so it ends no lease.
+func (v *voter) requireVersion(now clock.Instant, version uint64, unchanged control.CellRanges) {
+	if v.engine == nil || version <= v.clusterMap.Version || version < v.requiredVersion {
+		return
 	}
+	if version > v.requiredVersion && v.engine.GetStatus(now).RestartWaitLeft > 0 {
+		v.requiredVersion, v.unchangedCells = version, map[placement.CellID]bool{}
+	} else if v.getMissingVersion() == 0 {
+		return
+	}
+	for _, cell := range v.enrolledCells {
+		if unchanged.Has(cell) {
+			v.unchangedCells[cell] = true
+		}
+	}
+	v.updateVotingCells(now)
 }
 
-// getMissingVersion returns requiredVersion while the acceptor lacks it, and otherwise 0.
+// getMissingVersion returns requiredVersion while the acceptor withholds a vote for lack of it, and otherwise 0.
 func (v *voter) getMissingVersion() uint64 {
-	if v.requiredVersion > getVersion(v.clusterMap) {
+	if len(v.votingCells) < len(v.enrolledCells) {
 		return v.requiredVersion
 	}
 	return 0
@@ -98,8 +110,8 @@ func (v *voter) getChainStatus(engine acceptor.Status) control.ChainStatus {
 
 func (v *voter) updateVotingCells(now clock.Instant) {
 	m, votingCells := v.clusterMap, v.enrolledCells
-	if v.getMissingVersion() != 0 {
-		votingCells = nil
+	if v.requiredVersion > m.Version {
+		votingCells = slices.DeleteFunc(slices.Clone(votingCells), func(cell placement.CellID) bool { return !v.unchangedCells[cell] })
 	}
 	if slices.ContainsFunc(votingCells, func(cell placement.CellID) bool { return !v.isVotingCell(cell) }) {
 		refillTime := v.engine.GetStatus(now).RestartWaitLeft + m.Timing.RenewInterval + refillSlack

@@ -22,7 +22,7 @@ type UnknownMap struct {
 type ChainStatus struct {
 	// UnknownMaps has a limited number of servers.
 	UnknownMaps []UnknownMap `json:"unknown_server_maps,omitempty"`
-	// MissingVersion, unless 0, is a peer's later version, without which the acceptor casts no vote (M10).
+	// MissingVersion, unless 0, is a peer's later version, without which the acceptor casts no vote in some of its cells (M10).
 	MissingVersion uint64 `json:"missing_version,omitempty"`
 }
 

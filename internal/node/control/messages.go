@@ -209,6 +209,8 @@ type Versions struct {
 	Address netip.AddrPort `json:"address,omitzero"`
 	// IsForked is set in an answer if the map of the request is not in the chain of the answering acceptor.
 	IsForked bool `json:"forked,omitempty"`
+	// UnchangedCells is set in an answer with a later MapVersion than the request; see FindUnchangedCells. Earlier releases omit it.
+	UnchangedCells CellRanges `json:"unchanged_cells,omitempty"`
 }
 
 // FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.
