@@ -20,8 +20,8 @@ type HolderPaths struct {
 	LacksNewMajority map[uint64]bool
 	// ReportedFailures has, by process ID, the acceptors in the path report of a server or a lookup client.
 	ReportedFailures map[uint64][]placement.MemberID
-	// ConfirmedVersions has, for each cell with a holder or a standby, the lowest map version among those.
-	ConfirmedVersions map[placement.CellID]uint64
+	// HasLaggingUser has the cells in which a holder or a standby has the current configuration, but is not known to have the newest map.
+	HasLaggingUser map[placement.CellID]bool
 }
 
 // needsOldMembers reports whether process reaches a majority of the old members of cell, but none of the new ones.
@@ -89,10 +89,10 @@ func (s *step) isLosingHolder(id placement.CellID) bool {
 	})
 }
 
-// isPinned reports whether the holders and standbys of the joint cell id have its configuration, but one of them cannot get later
+// isPinned reports whether a holder or a standby of the joint cell id has its configuration, but cannot get later
 // maps, as after a change of the signing key. An abort would then end its leases.
 func (s *step) isPinned(id placement.CellID) bool {
-	return s.GetHolderPaths().ConfirmedVersions[id] >= s.m.Cells[id].Epoch && !s.requireFollowers(id)
+	return s.GetHolderPaths().HasLaggingUser[id] && !s.requireFollowers(id)
 }
 
 // requireFollowers is HoldersFollowMap, and records a blocker.

@@ -1,10 +1,12 @@
 package controller_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // runWithSmallCell is runWithHolder for a cell of the members A to C. A controller runs beside the commands.
@@ -115,6 +117,21 @@ func TestStandbyIsBlockedOnlyBrieflyAndOnce(t *testing.T) {
 	})
 }
 
+// If the holder stopped during that time, the standby could not win (P4).
+func TestStandbyIsBlockedForAtMostFiveSeconds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, makeCell("ABCDE"))
+	c.checksServers = true
+	c.startHolder()
+	c.injectPathFault(blockRequests, c.startServer(c.getHead()), "FGH")
+	c.startChange("ABFGH")
+	var err error
+	if jointTime := c.measureJointTime("ABFGH"); jointTime > 5*time.Second {
+		err = fmt.Errorf("the standby had no quorum for %v, expected at most 5s", jointTime)
+	}
+	testenv.ExpectFailure(t, 831, err)
+}
+
 func TestSecondControllerDoesNotRepeatJoinThatHasTimedOut(t *testing.T) {
 	runWithSmallCell(t, func(c *cluster, holder *server) {
 		c.injectPathFault(blockRequests, holder, "F")
@@ -180,6 +197,38 @@ func TestCellStaysJointForHolderThatCannotGetLaterMap(t *testing.T) {
 		requireNoError(t, change.waitForExit())
 		c.requireMembers(target)
 		holder.requireUninterrupted()
+	}
+}
+
+// Bug 913. After a partition, a process first reports that it lacks the new majority, which hides its map version.
+func TestShortPartitionDoesNotAbortPinnedWave(t *testing.T) {
+	t.Parallel()
+	for name, isHolderCutOff := range map[string]bool{"standby": false, "holder": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0, makeCell("ABCDE"))
+			c.checksServers = true
+			holder := c.startHolder()
+			target, outage := c.startServer(c.getHead()), 9*time.Second
+			if isHolderCutOff {
+				target, outage = holder, 5*time.Second
+			}
+			change := c.startChange("ABCDF")
+			c.waitUntilJoint()
+			c.world.RunFor(5 * time.Second)
+			change.kill()
+			holder.isMapFrozen = true
+			c.runToSuccess(denyServer("other"))
+			c.startProcess(runController)
+			c.world.RunFor(2 * time.Minute)
+			for range 10 {
+				intercept := c.world.Intercept
+				c.injectPathFault(blockRequests, target, "ABCDEF")
+				c.world.RunFor(outage)
+				c.world.Intercept = intercept
+				c.world.RunFor(settleTime + c.drawDuration(time.Second))
+			}
+			holder.requireUninterrupted()
+		})
 	}
 }
 

@@ -134,8 +134,7 @@ func (o *observation) lacksKeyInUse(status control.Status) bool {
 func (o *observation) fetchHolders() holderState {
 	survey := control.Survey{Map: o.m, Statuses: slices.Clone(o.statuses)}
 	censuses := o.session.client.SurveyHolders(o.session.ctx, &survey)
-	paths := survey.ComputeHolderPaths(censuses)
-	return holderState{survey.ComputeHealth(), paths.ConfirmedVersions, paths}
+	return holderState{survey.ComputeHealth(), control.ComputeConfirmedVersions(o.m, censuses), survey.ComputeHolderPaths(censuses)}
 }
 
 // holdersFollowMap reports whether each holder and standby of cell has fetched a map since the change began. It need not be the

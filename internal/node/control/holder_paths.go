@@ -8,11 +8,11 @@ import (
 
 // HolderPaths has the fields of controller.HolderPaths.
 type HolderPaths struct {
-	UnreachedSets     map[placement.CellID][][]placement.MemberID
-	ReachedMembers    map[uint64][]placement.MemberID
-	LacksNewMajority  map[uint64]bool
-	ReportedFailures  map[uint64][]placement.MemberID
-	ConfirmedVersions map[placement.CellID]uint64
+	UnreachedSets    map[placement.CellID][][]placement.MemberID
+	ReachedMembers   map[uint64][]placement.MemberID
+	LacksNewMajority map[uint64]bool
+	ReportedFailures map[uint64][]placement.MemberID
+	HasLaggingUser   map[placement.CellID]bool
 }
 
 // SurveyHolders is CompleteSurvey, and also reads the clients' path reports.
@@ -24,7 +24,7 @@ func (c Client) SurveyHolders(ctx context.Context, survey *Survey) []Result[Cens
 // ComputeHolderPaths takes the censuses that were added to the survey.
 func (s Survey) ComputeHolderPaths(censuses []Result[Census]) HolderPaths {
 	paths := HolderPaths{
-		UnreachedSets: s.unreachedSets, ConfirmedVersions: ComputeConfirmedVersions(s.Map, censuses), ReachedMembers: map[uint64][]placement.MemberID{},
+		UnreachedSets: s.unreachedSets, HasLaggingUser: findLaggingCells(s.Map, censuses), ReachedMembers: map[uint64][]placement.MemberID{},
 		LacksNewMajority: map[uint64]bool{}, ReportedFailures: map[uint64][]placement.MemberID{},
 	}
 	for _, status := range s.Statuses {

@@ -12,9 +12,9 @@
   - Directories from before the migration (bug 501) compare versions in the same way.
 - **Rejected:** Abstaining while peers reject the key. A rejection has no authentication. With a threshold of one, a wrong keyring on one host freezes
   a pod after a power loss. With a majority, three rolled-back members of a cell of five still vote.
-- **Test:** `TestNodeWithRemovedKeyLearnsLaterMap`, `TestNodeThatCannotVerifyLaterMapDoesNotVote`, `TestMajorityFromBeforeMigrationLearnsLaterMap`,
+- **Test:** `TestNodeWithRemovedKeyLearnsLaterMap`, `TestNodeThatCannotVerifyLaterMapVotesOnlyInUnchangedCells`, `TestMajorityFromBeforeMigrationLearnsLaterMap`,
   `TestMisconfiguredPeersStopNoVote` and `TestKeylessMapIsOnlyForAcceptorsWithAncestor` in `internal/node/acceptornode`.
 - **Cost:** One more TCP exchange per peer at each start. `GET /v1/keyless-map` gives the signed map, which has no secret, to the IP address of a
   current or retired acceptor that names the hash of an ancestor. Acceptors of `d0ca6e42` do not serve it. An acceptor that missed the replacement
-  of the signing key no longer votes after a restart.
+  of the signing key no longer votes after a restart; [bug 910](bug-910-announced-map-freezes-pod.md) limits that to changed cells.
 - **Still open:** acceptors that get no such answer in time ([bug 821](../open/bug-821-isolated-rollback.md)).

@@ -14,4 +14,4 @@
 - **Cost:** The controller reads the censuses at every step while a cell is joint, not only at the end. A cell of three does not grow while a member that stays in the topology is down.
   No format changes. A controller of `d0ca6e42` keeps the bug, so upgrade all admin hosts.
 - **Limits:** Only a joint cell shows whether a standby reaches the joining member, so one that does not cannot win for about 10 s, instead of a minute.
-  The abort needs a running controller, and by count takes about 4 s after a host's silent failure, which short leases may not have. A lookup client's report can take two waves.
+  The abort needs a running controller, and by count takes about 4 s after a host's silent failure, which short leases may not have. A lookup client's report can take two waves ([bug 831](../open/bug-831-wave-before-path-evidence.md)).

@@ -7,9 +7,9 @@
 btrfs or VM snapshot, a directory that was renamed away and back, or, on a majority of all acceptors, a backup from before the migration. A rollback
 during a commit can also lose a vote on the map.
 
-**What is fixed.** An acceptor that reaches a peer with a later map during its restart wait does not vote under the old one, provided that they still
+**What is fixed.** An acceptor that reaches a peer with a later map during its restart wait does not vote in a cell that has changed since, provided that they still
 share a key or the acceptor trusts that map's signer ([bug 703](../fixed/bug-703-rollback-before-key-rotation.md)). Without a shared key, the download
-must also end within that wait.
+must also end within that wait. It calls a silent peer ten times per wait, so one that appears in the last tenth can be missed.
 
 **Why no fix exists for the rest.** Let the acceptors R have the disks D at time t. In run A they lose power at t, and start again cut off from all
 other acceptors, with one server whose map is that of D. P4 demands a grant. In run B the cluster continues after t and moves the volume, and then R
