@@ -119,22 +119,22 @@ func TestChangeWaitsIfStandbyDoesNotReachNewMajority(t *testing.T) {
 		startVolease(t, cluster, bootstrap.ServerFile, "run", volume, "--name", "server-2", "--listen", "127.0.0.9:0", "--", "true")
 		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
 		apply.WaitForOutput("because a standby does not reach a majority of the new members", testTimeout)
-		requireNoJoiningMajority(t, cluster, joining)
+		id, err := volease.ParseVolumeID(volume)
+		requireNoError(t, err)
+		located, err := cluster.Map.Locate(id)
+		requireNoError(t, err)
+		loadCell := func() *placement.Cell { return &loadCells(t, cluster)[located.Cell] }
+		testenv.WaitUntil(t, testTimeout, "the last wave is aborted", func() bool { return !loadCell().IsJoint() })
+		for start := time.Now(); time.Since(start) < 2*timing.LeaseDuration; time.Sleep(timing.RenewInterval) {
+			if cell := loadCell(); !slices.ContainsFunc(joining, func(member placement.Acceptor) bool {
+				return !slices.Contains(cell.Members, placement.ComputeMemberID(member.Name, member.Address))
+			}) {
+				t.Fatalf("the last wave has finished:\n%s", apply.GetOutput())
+			}
+		}
 		setFirewall(t, "filter hook input")
 		requireResult(t, apply, 0, "The change is complete", "aborted the change")
 	})
-}
-
-// requireNoJoiningMajority requires that some cell has neither all of joining nor a change in progress.
-func requireNoJoiningMajority(t *testing.T, cluster *bootstrap.Cluster, joining []placement.Acceptor) {
-	t.Helper()
-	if !slices.ContainsFunc(loadCells(t, cluster), func(cell placement.Cell) bool {
-		return !cell.IsJoint() && slices.ContainsFunc(joining, func(member placement.Acceptor) bool {
-			return !cell.HasMember(placement.ComputeMemberID(member.Name, member.Address))
-		})
-	}) {
-		t.Fatal("every cell is joint, or has all joining members")
-	}
 }
 
 // The client reaches only the three members that are to leave, and is unknown to the censuses.

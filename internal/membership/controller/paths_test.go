@@ -78,8 +78,9 @@ func (c *cluster) startChange(names string) *process {
 	return c.startProcess(c.applyTopology(topology))
 }
 
-// requireAbort requires that change gives up before the acceptors F to H are a majority of the cell.
-func (c *cluster) requireAbort(change *process) {
+// requireAbort requires that change gives up before the acceptors F to H are a majority of the cell. A wave must have timed
+// out, unless mayBeRefused: the controller can then know of the holder's failed paths before the next wave.
+func (c *cluster) requireAbort(change *process, mayBeRefused bool) {
 	c.t.Helper()
 	c.world.RunFor(changeTimeout)
 	cell := c.getHead().Cells[0]
@@ -87,7 +88,7 @@ func (c *cluster) requireAbort(change *process) {
 	if cell.IsJoint() || consensus.HasMajority(cell.Members, isBlocked) {
 		c.t.Fatalf("the cell has the members %q and %q, expected an aborted change", c.formatNames(cell.Members), c.formatNames(cell.NextMembers))
 	}
-	if status := change.status.String(); !strings.Contains(status, "is not reached by every holder and lookup client") {
+	if status := change.status.String(); !mayBeRefused || !strings.Contains(status, "is not reached by every holder and lookup client") {
 		requireSubstring(c.t, status, "has timed out")
 	}
 }
@@ -106,7 +107,7 @@ func TestChangeIsAbortedIfPathIsBlockedForHolder(t *testing.T) {
 	for _, timing := range []placement.Timing{{}, {LeaseDuration: time.Second}} {
 		runForEachPathFault(t, timing, func(c *cluster, holder *server, fault pathFault) {
 			c.injectPathFault(fault, holder, "FGH")
-			c.requireAbort(c.startChange("ABFGH"))
+			c.requireAbort(c.startChange("ABFGH"), timing.LeaseDuration == time.Second)
 			holder.requireUninterrupted()
 		})
 	}
@@ -117,7 +118,7 @@ func TestChangeIsAbortedIfPathIsBlockedForStandby(t *testing.T) {
 	runForEachPathFault(t, placement.Timing{}, func(c *cluster, holder *server, fault pathFault) {
 		standby := c.startServer(c.getHead())
 		c.injectPathFault(fault, standby, "FGH")
-		c.requireAbort(c.startChange("ABFGH"))
+		c.requireAbort(c.startChange("ABFGH"), false)
 		holder.requireUninterrupted()
 		holder.node.Stop()
 		c.world.RunFor(settleTime)
@@ -131,7 +132,7 @@ func TestChangeIsAbortedIfPathFailsInLastWave(t *testing.T) {
 		change := c.startChange("ABFGH")
 		c.waitUntilLastWave()
 		c.injectPathFault(fault, holder, "FGH")
-		c.requireAbort(change)
+		c.requireAbort(change, true) // The last wave has begun, so it must have been aborted.
 		c.requireEveryVolumeHeld()
 	})
 }
