@@ -4,7 +4,7 @@ groups:
   - name: volease
     rules:
       # Scrapes fall on both sides of a change of the map, so a member counts for 45 s after its last vote in a set.
-      # One that no prober reaches on UDP does not count.
+      # One that no peer reaches on UDP does not count. All members of a cell probe each other, so a healthy majority always counts.
       - record: job_cell:volease:recent_voters
         expr: |
           sum by (job, cell, set, size) (
@@ -61,7 +61,8 @@ groups:
         # The second line applies while the controller or the acceptors do not report the first metric.
         expr: |
           (quantile by (job) (0.5, volease_inventory_frozen_volumes)
-            or quantile by (job) (0.5, volease_inventory_volumes{state="without_primary"} * (volease_inventory_volumes offset 45s > bool 0))) > 0
+            or quantile by (job) (0.5, volease_inventory_volumes{state="without_primary"}
+              * (volease_inventory_volumes offset 45s > bool 0) * (min_over_time(volease_inventory_volumes[1m]) > bool 0))) > 0
         labels: {severity: critical}
         annotations:
           summary: "Volumes of the inventory without a primary: {{ $value }}"
@@ -118,17 +119,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Leases that ended without a release in the last 5 minutes: {{ $value }}"
-
-      - alert: VoleaseLeasesNotTakenOver
-        # Without a check of the inventory, only the number of leases shows that a failed holder's volumes are frozen.
-        expr: |
-          sum by (job) (max_over_time(job_state:volease:leases{state="renewed"}[5m]) - job_state:volease:leases{state="renewed"}) > 0
-          and on (job) ALERTS{alertname="VoleaseHolderFailed"}
-          unless on (job) volease_inventory_checked == 1
-        for: 45s
-        labels: {severity: critical}
-        annotations:
-          summary: "Leases that failed and have no new holder: {{ $value }}"
 
       - alert: VoleaseFastFailoverUnavailable
         # A server that keeps falling back is in that mode at most scrapes, but not at all.

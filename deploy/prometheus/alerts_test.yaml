@@ -385,16 +385,18 @@ tests:
           - exp_labels: {job: volease, severity: critical}
             exp_annotations: {summary: "Volumes of the inventory without a primary: 2"}
 
-  - name: two holders fail without a controller, and only the first one's leases are taken over
+  - name: acceptors without the count of frozen volumes report two short waits that are 45 s apart
     interval: 15s
     input_series:
-      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="a", cell="0", size="3"}', values: 0x7 5x31 9x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="renewed"}', values: 20x7 15 20x30 16x20}
-      - {series: 'volease_inventory_checked{job="volease", instance="a"}', values: 0x60}
+      - {series: 'volease_inventory_volumes{job="volease", instance="a", state="without_primary"}', values: 0x4 1 0 0 1 0}
     alert_rule_test:
-      - {eval_time: 4m, alertname: VoleaseLeasesNotTakenOver}
-      - eval_time: 12m
-        alertname: VoleaseLeasesNotTakenOver
-        exp_alerts:
-          - exp_labels: {job: volease, severity: critical}
-            exp_annotations: {summary: "Leases that failed and have no new holder: 4"}
+      - {eval_time: 2m, alertname: VoleaseVolumesWithoutPrimary}
+
+  - name: 5 leases are released without a controller, and then a standby takes over the 50 leases of a failed holder
+    interval: 15s
+    input_series:
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="a", cell="0", size="3"}', values: 0x7 50x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="renewed"}', values: 55x5 50x22}
+      - {series: 'volease_inventory_checked{job="volease", instance="a"}', values: 0x28}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{severity="critical"}'}

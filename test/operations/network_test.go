@@ -36,6 +36,10 @@ func TestHealthReportsShowBlockedUDPPorts(t *testing.T) {
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, ": degraded", cause)
 			acceptors[0].waitForResponse(t, "/", http.StatusOK, cause)
 			acceptors[2].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_udp_unreachable_peers 1")
+			for index, member := range cluster.Map.Acceptors[1:] {
+				sample := fmt.Sprintf("volease_acceptor_peer_udp_reachable{member=%q} %d", member.Name, []int{1, 1, 0, 0}[index])
+				acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, sample)
+			}
 		}
 		requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "status"), 0, "udp-unreachable")
 		requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "ok-to-stop", "acceptor-0"), 2, "read-only credential")

@@ -56,6 +56,15 @@ func TestAlertRules(t *testing.T) {
 	}
 }
 
+func TestCrashWithoutInventoryRaisesCriticalAlert(t *testing.T) {
+	t.Parallel()
+	output, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "promtool"), "test", "rules", "testdata/crash_without_inventory.yaml").CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "got: nil") {
+		t.Fatalf("promtool: %v\n%s", err, output)
+	}
+	testenv.ExpectFailure(t, 929, err)
+}
+
 func TestMetricsOfRunningCluster(t *testing.T) {
 	promtool, curl := testenv.RequireProgram(t, "promtool"), testenv.RequireProgram(t, "curl")
 	t.Parallel()

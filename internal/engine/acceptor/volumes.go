@@ -51,6 +51,13 @@ func (e *Engine) GetVolumeState(now clock.Instant, key placement.VolumeKey) Volu
 	return state
 }
 
+// IsVolumeInUse reports whether the volume with key has a holder, a waiter, or a stale copy that asks for the lease. The latter
+// has no waiter, and repeats its request after one lease duration.
+func (e *Engine) IsVolumeInUse(now clock.Instant, key placement.VolumeKey) bool {
+	refusals := e.staleCandidates.list(key)
+	return e.GetVolumeState(now, key) != VolumeIdle || len(refusals) > 0 && now.Sub(refusals[len(refusals)-1].RefusedAt) < 2*e.config.MaxLeaseDuration
+}
+
 // classifyRecord returns the state of stored, which may be nil, and its cell unless it is idle.
 func (e *Engine) classifyRecord(now clock.Instant, stored *slot) (VolumeState, placement.CellID) {
 	if stored == nil {

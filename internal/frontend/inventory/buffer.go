@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 // maxPipedListSize admits MaxVolumeCount rows of 512 bytes.
@@ -20,7 +22,11 @@ func (f File) bufferList(ctx context.Context, list List) (buffered List, closeLi
 			return list, func() {}, nil
 		}
 	}
-	file, err := os.CreateTemp(filepath.Dir(f.Path), ".list-*")
+	path, err := atomicfile.ResolveSymlinks(f.Path)
+	if err != nil {
+		return List{}, nil, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".list-*")
 	if err != nil {
 		return List{}, nil, err
 	}

@@ -144,6 +144,7 @@ func (f File) AddID(ctx context.Context, id placement.VolumeID) (placement.Volum
 // and those of the rows that contain name.
 func (f File) findName(ctx context.Context, reader *listReader, name string) (found placement.VolumeID, err error) {
 	normalized := normalizeName([]byte(name))
+	escapedName := strings.Trim(FormatName(name), `"`)
 	var storedName []byte
 	err = reader.readEntries(ctx, func(stored entry) (err error) {
 		storedName = placement.AppendVolumeName(storedName[:0], stored.idText)
@@ -152,7 +153,7 @@ func (f File) findName(ctx context.Context, reader *listReader, name string) (fo
 			err = stored.newError("volume %q already has an ID on an earlier line", name)
 		case isMatch:
 			found, err = stored.resolveID(f.Map)
-		case reader.entryCount == 1 || len(storedName) == 0 || strings.Contains(reader.text, name):
+		case reader.entryCount == 1 || len(storedName) == 0 || strings.Contains(reader.text, name) || strings.Contains(reader.text, escapedName):
 			_, err = stored.resolveID(f.Map)
 		}
 		return err

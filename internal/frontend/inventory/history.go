@@ -13,15 +13,20 @@ type FindingHistory struct {
 }
 
 // CountFrozen records the findings of a check, and returns how many were in every check for control.MinFrozenDuration.
+// StateNoMajority is no evidence, because this host may be cut off: it neither counts, nor starts or resets that duration.
 func (h *FindingHistory) CountFrozen(checkedAt time.Time, findings []Finding) (frozenCount int) {
 	firstFoundAt := make(map[placement.VolumeKey]time.Time, len(findings))
 	for _, finding := range findings {
 		key := placement.GetVolumeKey(finding.ID)
 		foundAt, wasFound := h.firstFoundAt[key]
+		isChecked := finding.State != StateNoMajority
 		if !wasFound {
+			if !isChecked {
+				continue
+			}
 			foundAt = checkedAt
 		}
-		if firstFoundAt[key] = foundAt; checkedAt.Sub(foundAt) >= control.MinFrozenDuration {
+		if firstFoundAt[key] = foundAt; isChecked && checkedAt.Sub(foundAt) >= control.MinFrozenDuration {
 			frozenCount++
 		}
 	}

@@ -59,7 +59,9 @@ func (f File) ImportList(ctx context.Context, options ImportOptions) (Counts, er
 	}
 	imported := newImporter(f, options.OnProgress)
 	replacement, err := imported.prepareImport(ctx, append(sources, func(visit func(entry) error) error {
-		return list.readEntries(ctx, f.checkLocations, visit)
+		reader := newListReader(list, f.checkLocations)
+		reader.refusesAmbiguousComments = true
+		return reader.requireEntries(ctx, visit)
 	})...)
 	if err != nil {
 		return Counts{}, err

@@ -34,10 +34,14 @@ func (l List) ReadIDs(ctx context.Context, visit func(placement.VolumeID) error)
 }
 
 func (l List) readEntries(ctx context.Context, checkFirstRow func([]string) error, visit func(entry) error) error {
-	reader := newListReader(l, checkFirstRow)
-	err := reader.readEntries(ctx, visit)
-	if err == nil && reader.entryCount == 0 {
-		return InputError{fmt.Errorf("%s lists no volume", l.Name)}
+	return newListReader(l, checkFirstRow).requireEntries(ctx, visit)
+}
+
+// requireEntries is readEntries for which a list without volumes is an error.
+func (r *listReader) requireEntries(ctx context.Context, visit func(entry) error) error {
+	err := r.readEntries(ctx, visit)
+	if err == nil && r.entryCount == 0 {
+		return InputError{fmt.Errorf("%s lists no volume", r.fileName)}
 	}
 	return err
 }
@@ -88,6 +92,8 @@ type listReader struct {
 	checkFirstRow func(fields []string) error
 	// onOtherRow is called with each row that is no entry.
 	onOtherRow func(text string)
+	// refusesAmbiguousComments makes the rows of isAmbiguousComment errors.
+	refusesAmbiguousComments bool
 
 	delimiter rune
 	// header is nil if the list has none.
@@ -134,6 +140,9 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 		return entry{position: r.position, idText: idText}, true, nil
 	}
 	if r.isIgnored(isFirstRow) {
+		if r.refusesAmbiguousComments && r.isAmbiguousComment() {
+			return entry{}, false, r.newError(`the row has an ID and starts with "#"; quote its first field to import it, or add a space after "#" to skip it`)
+		}
 		return entry{}, false, nil
 	}
 	if err := r.completeRow(); err != nil {
@@ -175,6 +184,17 @@ func (r *listReader) isIgnored(isFirstRow bool) bool {
 		return parseHeader(fields) == nil // "#" is also the heading of row numbers.
 	}
 	return line == "" || line[0] == '#' && !r.beginsWithNameOfID() || isFirstRow && strings.TrimRight(line, delimiters) == "sep="
+}
+
+// isAmbiguousComment reports whether an ignored line can also be a volume's row whose first field, such as a ticket, starts with "#".
+// If the rest of that field is an ID or its name, the row was commented out.
+func (r *listReader) isAmbiguousComment() bool {
+	fields, _ := r.parseFields(r.delimiter) // A comment need not be valid CSV.
+	if len(fields) < 2 || strings.HasPrefix(fields[0], "# ") || r.idColumn == 0 {
+		return false
+	}
+	uncommented := strings.TrimLeft(fields[0], "#")
+	return !hasID(uncommented) && slices.ContainsFunc(fields[1:], func(field string) bool { return hasID(field) && !hasIDOfName(field, uncommented) })
 }
 
 // beginsWithNameOfID reports whether the first field is the name in another field's ID. A spreadsheet does not quote a leading "#".

@@ -33,6 +33,9 @@ func (c *rowChecker) checkRowWithoutID(listed entry) error {
 		if h := listed.header; h == nil || field == "" || slices.Contains(h.nameColumns, column) || h.isLocationColumn(column) {
 			continue
 		}
+		if listed.header.namesVolumeID && slices.Contains(listed.header.idColumns, column) {
+			return listed.newError("%s is no ID; leave it empty for a new ID, or rename the column", listed.describeField(column))
+		}
 		if c.hasOtherLocation(field, listed.locations) {
 			return listed.newError(`%s is a location; give the column a heading such as "replica2", or remove it`, listed.describeField(column))
 		}
@@ -59,7 +62,8 @@ func (c *rowChecker) recordRow(rows map[int]entry, column int, listed entry) err
 // resemblesID finds an ID of which either end is intact, in any case.
 func (c *rowChecker) resemblesID(field string) bool {
 	if !strings.Contains(field, ".") {
-		return false
+		clusterPrefix := c.suffixStart[1:]
+		return len(field) > len(clusterPrefix) && strings.EqualFold(field[:len(clusterPrefix)], clusterPrefix)
 	}
 	field = strings.ToLower(field)
 	return strings.HasPrefix(field, placement.VolumeIDPrefix) || strings.Contains(field, c.suffixStart)
@@ -70,13 +74,26 @@ func (c *rowChecker) hasOtherLocation(field string, locations []string) bool {
 	if c.m.Pods[0].Name == "" {
 		return false
 	}
-	for word := range strings.FieldsFuncSeq(field, isSeparator) {
-		isListed := func(location string) bool { return word == location || word == placement.GetPod(location) }
-		if c.m.HasLocation(word) && !slices.ContainsFunc(locations, isListed) {
+	for word := range strings.FieldsFuncSeq(field, func(r rune) bool { return isSeparator(r) || strings.ContainsRune(`()[]{}<>"':@=`, r) }) {
+		found := c.findLocation(word)
+		isListed := func(location string) bool { return found == location || found == placement.GetPod(location) }
+		if found != "" && !slices.ContainsFunc(locations, isListed) {
 			return true
 		}
 	}
 	return false
+}
+
+// findLocation returns the longest location of the map with which word begins, also in lower or upper case, or "".
+func (c *rowChecker) findLocation(word string) string {
+	for ; word != ""; word = placement.GetPod(word) {
+		for _, spelling := range []string{word, strings.ToLower(word), strings.ToUpper(word)} {
+			if c.m.HasLocation(spelling) {
+				return spelling
+			}
+		}
+	}
+	return ""
 }
 
 // refersToOtherVolume reports whether field is the valid ID of a volume with another name, in a list that has a column for the row's own ID.

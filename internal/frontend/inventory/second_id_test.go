@@ -9,13 +9,17 @@ import (
 func TestImportGeneratesNoIDForRowThatMayHaveOne(t *testing.T) {
 	file := newFile(t)
 	first, second := generateID(t, file, "disk-1").String(), generateID(t, file, "disk-2").String()
-	replacer := strings.NewReplacer("FIRST", first, "SECOND", second, "TRUNCATED", second[:len(second)-1], "HEADLESS", second[2:], "CAPITALIZED", "V"+second[1:])
+	replacer := strings.NewReplacer("FIRST", first, "SECOND", second, "TRUNCATED", second[:len(second)-1], "HEADLESS", second[2:], "CAPITALIZED", "V"+second[1:],
+		"SUFFIX", second[strings.LastIndex(second, ".")+1:])
 	for list, expectedError := range map[string]string{
 		"name,rack,lease\ndisk-1,p0/r1,FIRST\ndisk-2,p0/r1,TRUNCATED\n":  "list.csv:3: column 3",
 		"name,rack,lease\ndisk-2,p0/r1,TRUNCATED\n":                      "list.csv:2: column 3",
 		"name,rack,lease\ndisk-2,p0/r1,HEADLESS\n":                       "list.csv:2: column 3",
 		"name,rack,volume_id\ndisk-2,p0/r1,CAPITALIZED\n":                "list.csv:2: column 3",
 		"name,rack,notes\ndisk-2,p0/r1,its ID is SECOND\n":               "list.csv:2: column 3",
+		"name,rack,volume_id\ndisk-2,p0/r1,#REF!\n":                      "list.csv:2: column 3",
+		"name,rack,lease\ndisk-2,p0/r1,SUFFIX\n":                         "list.csv:2: column 3",
+		"ticket,name,volume_id\n7,disk-1,FIRST\n#123,disk-2,SECOND\n":    "list.csv:3: the row has an ID",
 		"CAPITALIZED,p0/r1\n":                                            "list.csv:1: column 1",
 		"id,name,rack,lease\n,renamed,p0/r1,SECOND\n":                    "list.csv:2: column 4",
 		"name,rack,lease\ndisk-1,p0/r1,FIRST\ndisk-2,p0/r1,#REF!\n":      "list.csv:3: column 3",
@@ -70,4 +74,28 @@ func TestImportRefusesLocationInIgnoredColumn(t *testing.T) {
 		requireInputError(t, err, `list.csv:2: column 3 ("`+heading+`")`)
 	}
 	importList(t, newFile(t), "Name,Pod,Replica 1,Primary,Notes\ndisk,p0,p0/r1,p0/r1,n/a\n", Counts{New: 1})
+}
+
+func TestImportRefusesInexactLocationInIgnoredColumn(t *testing.T) {
+	for _, location := range []string{"p1/r1/host7", "s7 (p1/r1)", "P1/R1"} {
+		_, err := newFile(t).ImportList(t.Context(), ImportOptions{List: newList("Name,Replica 1,Replica 2 (DR)\ndisk,p0/r1," + location + "\n")})
+		requireInputError(t, err, "list.csv:2: column 3")
+	}
+	importList(t, newFile(t), "Name,Replica 1,Host\ndisk,p0/r1,P0/R1/host7\n", Counts{New: 1})
+}
+
+func TestImportSkipsCommentedOutRows(t *testing.T) {
+	file := newFile(t)
+	replacer := strings.NewReplacer("FIRST", generateID(t, file, "a").String(), "SECOND", generateID(t, file, "b").String())
+	importList(t, file, replacer.Replace("ticket,name,volume_id\n7,a,FIRST\n# 8,b,SECOND\n"), Counts{New: 1})
+	importList(t, file, replacer.Replace("name,volume_id\na,FIRST\n#b,SECOND\n"), Counts{Existing: 1})
+}
+
+func TestCreateRefusesQuotedNameWhoseStoredIDIsDamaged(t *testing.T) {
+	file := newFile(t)
+	createVolume(t, file, "first")
+	createVolume(t, file, `db "x"`)
+	requireNoError(t, os.WriteFile(file.Path, []byte(strings.Replace(readIDFile(t, file), "vl1.db", "vl1.Db", 1)), 0o600))
+	_, err := file.AddID(t.Context(), generateID(t, file, `db "x"`))
+	requireInputError(t, err, "ids.csv:2: invalid volume ID")
 }

@@ -101,7 +101,7 @@ func (b backend) SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey)
 	idleKeys := make([]placement.VolumeKey, 0, len(keys))
 	err := b.node.runInBatches(ctx, keys, func(now clock.Instant, engine *acceptor.Engine, batch []placement.VolumeKey) error {
 		for _, key := range batch {
-			if engine.GetVolumeState(now, key) == acceptor.VolumeIdle {
+			if !engine.IsVolumeInUse(now, key) {
 				idleKeys = append(idleKeys, key)
 			}
 		}

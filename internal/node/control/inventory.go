@@ -49,7 +49,7 @@ type InventoryCheck struct {
 	InventorySummary
 	// Host is the host name of the controller. With Path, it identifies the inventory.
 	Host string `json:"host,omitempty"`
-	// FrozenCount counts the volumes for which every check has found no holder for MinFrozenDuration. Older controllers omit it.
+	// FrozenCount counts the volumes of answering cells that have had no holder for MinFrozenDuration. Older controllers omit it.
 	FrozenCount *int `json:"frozen_count,omitempty"`
 	// Age is the time since the check began.
 	Age time.Duration `json:"age_ns"`

@@ -21,8 +21,9 @@ var acceptorStates = []control.State{
 func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 	return uncheckedCollector(func(ctx context.Context, w sampleWriter) error {
 		// An unanswered probe takes most of snapshotTimeout, so it cannot wait for the census.
-		peerProbes := make(chan map[string]bool, 1)
+		peerProbes, memberProbes := make(chan map[string]bool, 1), make(chan map[string]bool, 1)
 		go func() { peerProbes <- node.ProbePeers(ctx) }()
+		go func() { memberProbes <- node.ProbeCellMembers(ctx) }()
 		status, err := node.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -40,7 +41,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		w.writeAcceptorCounters(status)
 		w.writeAcceptorFailover(status.Engine)
 		w.writeInventoryCheck(status.InventoryCheck)
-		w.writePeerProbes(<-peerProbes)
+		w.writePeerProbes(<-peerProbes, <-memberProbes)
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
@@ -54,10 +55,12 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 	})
 }
 
-func (w sampleWriter) writePeerProbes(isReachable map[string]bool) {
+func (w sampleWriter) writePeerProbes(isPeerReachable, isMemberReachable map[string]bool) {
+	for name, hasAnswered := range isMemberReachable {
+		w.writeGauge("acceptor_peer_udp_reachable", "1 if a member of a shared cell that answers on TCP also does on UDP.", encodeBool(hasAnswered), "member", name)
+	}
 	unreachableCount := 0.0
-	for name, hasAnswered := range isReachable {
-		w.writeGauge("acceptor_peer_udp_reachable", "1 if a probed acceptor that answers on TCP also does on UDP.", encodeBool(hasAnswered), "member", name)
+	for _, hasAnswered := range isPeerReachable {
 		unreachableCount += encodeBool(!hasAnswered)
 	}
 	w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.", unreachableCount)

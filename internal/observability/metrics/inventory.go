@@ -9,7 +9,7 @@ func (w sampleWriter) writeInventoryCheck(check *control.InventoryCheck) {
 		return
 	}
 	if check.FrozenCount != nil {
-		w.writeGauge("inventory_frozen_volumes", "Volumes of the inventory for which every check of the last 45 s has found no holder.", float64(*check.FrozenCount))
+		w.writeGauge("inventory_frozen_volumes", "Volumes of the inventory whose cell answers, and for which no check of the last 45 s has found a holder.", float64(*check.FrozenCount))
 	}
 	for state, count := range map[string]int{
 		"held":            check.VolumeCount - check.WithoutPrimaryCount - check.UncheckedCount,

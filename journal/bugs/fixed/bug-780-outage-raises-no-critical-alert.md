@@ -13,7 +13,7 @@
 | All acceptors | `VoleaseAllAcceptorsDown` |
 | A joint cell's whole next set | The leaving members export a 0 for it. |
 | UDP to a majority | A member that no peer's probe reaches does not count. |
-| A holder without a standby, while no controller checks the inventory | `VoleaseLeasesNotTakenOver`, for up to 5 minutes |
+| A holder without a standby, while no controller checks the inventory | Open as [bug 929](../open/bug-929-crash-without-inventory-raises-only-warning.md) |
 
 **Test.** `TestAlertRules` has a case for each, in `alerts_test.yaml`.
 
