@@ -12,7 +12,9 @@ func TestVolumeIsInUseWhileStaleCopyAsksForIt(t *testing.T) {
 	t.Parallel()
 	c := newCellOfFive(t)
 	isInUse := func() bool {
-		return slices.ContainsFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return member.Engine.IsVolumeInUse(member.Host().Now(), volume.Key) })
+		return slices.ContainsFunc(c.Acceptors, func(member *testbed.Acceptor) bool {
+			return member.Engine.IsVolumeInUse(member.Host().Now(), volume.Key)
+		})
 	}
 	c.advanceGeneration(c.holdNewVolume())
 	c.a.Stop()
