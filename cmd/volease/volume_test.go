@@ -75,7 +75,14 @@ func TestVolumeDeleteFreesGeneration(t *testing.T) {
 	if _, err := acquireLease(); !errors.Is(err, volease.ErrStale) {
 		t.Fatalf("Acquire before the deletion returned %v, expected ErrStale", err)
 	}
-	testenv.RunCommand(t, time.Minute, buildVolumeCommand(t, cluster, "delete", id.String()))
+	testenv.WaitUntil(t, time.Minute, "the refused request no longer blocks the deletion", func() bool {
+		command := buildVolumeCommand(t, cluster, "delete", id.String())
+		output, err := command.CombinedOutput()
+		if err != nil && command.ProcessState.ExitCode() != 3 {
+			t.Fatalf("volume delete: %v, expected the exit code 0 or 3\n%s", err, output)
+		}
+		return err == nil
+	})
 	cluster.StartAcceptor(0)
 	testenv.WaitUntil(t, time.Minute, "a new copy wins the lease", func() bool {
 		_, err := acquireLease()

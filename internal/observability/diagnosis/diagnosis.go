@@ -138,8 +138,8 @@ func diagnoseRecords(cell placement.Cell, members []Member, held, renewed contro
 		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
 			control.JoinLimited(absentNames))
 	case winner.Holder != "" && !hasRenewal(members, winner): // G4
-		return AwaitingCopy, fmt.Sprintf("%s runs and has won a majority, but has not renewed the lease. If this lasts, it waits for the other copies "+
-			"of the volume, because no majority knows the current generation. Start them or, if they are lost, promote this copy.", winner.Holder)
+		return AwaitingCopy, fmt.Sprintf("%s has won a majority, but has not renewed the lease yet, like any new holder. Repeat this query after "+
+			"one lease duration. If the answer is the same, it waits for the other copies of the volume, because no majority knows the current generation: start them.", winner.Holder)
 	case renewed.Holder != "" && renewed.Token == longest.Token:
 		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
 			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+

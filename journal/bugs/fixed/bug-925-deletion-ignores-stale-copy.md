@@ -8,7 +8,7 @@
 
 **Fix.** A volume is in use for twice the maximum lease duration after a refusal. A `replica.Copy` repeats its request after one lease duration.
 
-**Test.** `TestVolumeIsInUseWhileStaleCopyAsksForIt`.
+**Test.** `TestVolumeIsInUseWhileStaleCopyAsksForIt`. `TestVolumeDeleteFreesGeneration` now waits for its own refusal to expire.
 
 **Cost.** A deletion is refused for that time after a stale copy has stopped. The acceptors cannot know of a copy that has stopped asking, and
 those of `d0ca6e42` ignore the refusal.
