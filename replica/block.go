@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
 	"os"
@@ -30,6 +31,8 @@ type blockFile interface {
 	syncData() error
 	// writeBack starts to send the file to the disk, without a cache flush, which the next sync of any file there supplies.
 	writeBack()
+	// allocateSpace extends the file to size bytes, which a full file system then cannot refuse to a write.
+	allocateSpace(size int64) error
 }
 
 type diskFile struct{ *os.File }
@@ -37,6 +40,22 @@ type diskFile struct{ *os.File }
 func (f diskFile) syncData() error { return atomicfile.SyncData(f.File) }
 
 func (f diskFile) writeBack() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
+
+// allocateSpace checks the free space first, because a failed fallocate keeps all that it could get. Without fallocate, writes extend the file.
+func (f diskFile) allocateSpace(size int64) error {
+	var file unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Fstat(int(f.Fd()), &file), unix.Fstatfs(int(f.Fd()), &fileSystem)); err != nil {
+		return err
+	}
+	if uint64(max(0, size-file.Size)) > fileSystem.Bavail*uint64(fileSystem.Bsize) {
+		return unix.ENOSPC
+	}
+	if err := unix.Fallocate(int(f.Fd()), 0, 0, size); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
 
 // disableReadahead keeps an unreadable sector from failing the reads of adjacent blocks.
 func (f diskFile) disableReadahead() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }

@@ -12,6 +12,7 @@ func TestRemovingStorageCheckFailsTest(t *testing.T) {
 		{"a block is not checked", "block.go", "(block) != crc32", "(block) == 1+crc32", "LogSurvivesDamage"},
 		{"a missing commit counts as torn", "log_file.go", "f.header.EndIndex < syncedEndIndex", "syncedEndIndex < 0", "LogRefusesDamage"},
 		{"a snapshot overwrites the segment", "log_file.go", "firstSegmentIndex+f.snapshotBlockCount <= f.header.StartIndex", "true", "PowerLossLeaves"},
+		{"a segment exceeds its half", "log_file.go", "if limit > 0 && ", "if false && ", "StateFileCommitsOnFull"},
 		{"the floor is not synced", "counter.go", ", f.blocks.syncData())", ")", "LossOfUnsyncedCounter"},
 		{"idle copies survive the state file", "host.go", "context.AfterFunc(h.log.ctx, h.failCopies)", "", "FailedStateFileLeaves"},
 	} {

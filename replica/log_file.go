@@ -13,6 +13,7 @@ import (
 
 // A log file is a sequence of blocks, each of which is stored twice. The current segment has a snapshot of all values,
 // and then the changes of each later commit. A commit begins in a new block, and is synced before it is acknowledged.
+// The segments alternate between the halves of the allocated blocks, so that commits succeed on a full file system.
 //
 // A torn commit and a damaged one look alike, so two things tell them apart. Damage to one instance of a block leaves the
 // other, and the header has the end of the synced commits, before which a missing block is an error.
@@ -25,8 +26,9 @@ const (
 	headerIndex, firstSegmentIndex = 0, 1
 	// A segment is replaced when it exceeds twice its snapshot by minSegmentBlockCount.
 	minSegmentBlockCount = 128
-	// initialLogSize has room for two segments, so that commits change no metadata, and succeed on a full file system.
-	initialLogSize = instanceCount * 2 * (minSegmentBlockCount + stripeBlockCount) * fileBlockSize
+	// Each half has room for snapshotsPerHalf times the snapshot, so the values can still grow on a full file system.
+	snapshotsPerHalf = 4
+	initialLogSize   = instanceCount * 2 * (minSegmentBlockCount + stripeBlockCount) * fileBlockSize
 )
 
 var errNoLogHeader = errors.New("it has no intact header")
@@ -66,6 +68,13 @@ type logFile struct {
 	file               blockFile
 	header             logHeader
 	snapshotBlockCount int64
+	// halfBlockCount is half the number of allocated blocks.
+	halfBlockCount int64
+}
+
+// countHalfBlocks returns halfBlockCount for a file of size bytes.
+func countHalfBlocks(size int64) int64 {
+	return size / (instanceCount * stripeBlockCount * fileBlockSize) * stripeBlockCount / 2
 }
 
 func getBlockOffset(index int64, instance int) int64 {
@@ -138,13 +147,34 @@ func encodeFragments(values logValues) ([][]byte, error) {
 	return slices.Collect(slices.Chunk(commit.Bytes(), maxFragmentSize)), err
 }
 
+// errSegmentFull means that nothing was written, and that a snapshot must store the changes.
+var errSegmentFull = errors.New("the commit would exceed the segment's half of the file")
+
 // appendCommit makes changes durable with one sync.
 func (f *logFile) appendCommit(changes logValues) error {
 	fragments, err := encodeFragments(changes)
 	if err != nil {
 		return err
 	}
+	limit := f.halfBlockCount
+	if f.header.StartIndex >= f.halfBlockCount {
+		limit *= 2
+	}
+	if limit > 0 && f.header.EndIndex+int64(len(fragments)) > limit {
+		return errSegmentFull
+	}
 	return f.appendFragments(fragments)
+}
+
+// reserveBlocks doubles the file until it suits the snapshot. After a failure, the segments are replaced more often.
+func (f *logFile) reserveBlocks() {
+	count := max(f.halfBlockCount, countHalfBlocks(initialLogSize))
+	for count < snapshotsPerHalf*f.snapshotBlockCount+minSegmentBlockCount {
+		count *= 2
+	}
+	if count > f.halfBlockCount && f.file.allocateSpace(getBlockOffset(2*count, 0)) == nil {
+		f.halfBlockCount = count
+	}
 }
 
 func (f *logFile) appendFragments(fragments [][]byte) error {
@@ -184,7 +214,8 @@ func (f *logFile) writeSnapshot(values logValues) error {
 		return err
 	}
 	f.snapshotBlockCount = int64(len(fragments))
-	startIndex := max(f.header.EndIndex, firstSegmentIndex)
+	f.reserveBlocks()
+	startIndex := max(f.header.EndIndex, f.halfBlockCount, firstSegmentIndex)
 	if firstSegmentIndex+f.snapshotBlockCount <= f.header.StartIndex {
 		startIndex = firstSegmentIndex
 	}
@@ -209,6 +240,8 @@ func (m *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (*memoryFile) syncData() error { return nil }
 func (*memoryFile) writeBack()      {}
+
+func (*memoryFile) allocateSpace(int64) error { return errors.ErrUnsupported }
 
 // writeNewLog writes a log file with values to writer.
 func writeNewLog(writer io.Writer, values logValues) error {

@@ -73,7 +73,11 @@ func loadLogFile(file diskFile) (*logFile, logValues, error) {
 		return nil, nil, err
 	}
 	file.disableReadahead()
-	log := &logFile{file: file}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	log := &logFile{file: file, halfBlockCount: countHalfBlocks(info.Size())}
 	values, err := log.loadValues()
 	if err == nil {
 		return log, values, log.writeSnapshot(values)

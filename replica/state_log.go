@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -138,7 +140,13 @@ func (l *stateLog) takeBatchAfterBurst() *logBatch {
 
 func (l *stateLog) commitValues(changes logValues) error {
 	if l.ctx.Err() == nil {
-		l.recordFailure(l.file.appendCommit(changes))
+		err := l.file.appendCommit(changes)
+		if errors.Is(err, errSegmentFull) {
+			values := maps.Clone(l.values)
+			values.applyChanges(changes)
+			err = l.file.writeSnapshot(values)
+		}
+		l.recordFailure(err)
 	}
 	if l.ctx.Err() != nil {
 		return context.Cause(l.ctx)
