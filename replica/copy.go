@@ -74,6 +74,8 @@ type Copy struct {
 	servedBlocks  servedBlocks
 	pairAnswer    pairAnswer
 	version       atomic.Pointer[dataVersion]
+	// hasDeferredRebuild is resynchronization.MayBeComplete of the last announcement.
+	hasDeferredRebuild atomic.Bool
 	// peers changes only within an update of the state.
 	peers atomic.Pointer[[]string]
 	// rank is nil before SetRank.

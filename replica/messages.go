@@ -68,6 +68,8 @@ type resynchronization struct {
 	Regions      bitmap `json:"regions"`
 	IsRebuild    bool   `json:"is_rebuild,omitzero"`
 	IsRolledBack bool   `json:"is_rolled_back,omitzero"`
+	// MayBeComplete defers IsRebuild to the first write. It requires IsRolledBack.
+	MayBeComplete bool `json:"may_be_complete,omitzero"`
 }
 
 // mirroredWrite describes one call of Term.Write.

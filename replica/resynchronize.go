@@ -165,10 +165,12 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 func (t *Term) announceResynchronization(m *mirror, regions bitmap, hasServedData bool) error {
 	announcement := resynchronization{Regions: regions}
 	if !hasServedData {
-		// A power loss also lowers the write counter of a complete copy, so only an outdated state keeps Promote from accepting it.
 		r := m.report
-		announcement.IsRebuild = !r.hasAtLeast(t.owner.state.getSnapshot().Generation) || r.isSoleCopy() || r.mayBeOutdated()
-		announcement.IsRolledBack = t.isRolledBack(r)
+		isOutdated := !r.hasAtLeast(t.owner.state.getSnapshot().Generation) || r.isSoleCopy() || r.mayBeOutdated()
+		// A power loss also lowers the write counter of a complete copy, which Promote must accept while it is only compared.
+		hasLowCounter := r.IsRolledBack || t.hasLostWrites(r)
+		announcement.IsRebuild, announcement.MayBeComplete = isOutdated || hasLowCounter, !isOutdated && hasLowCounter
+		announcement.IsRolledBack = hasLowCounter || t.isRolledBack(r)
 	}
 	return m.sendUpdate(update{Resynchronization: &announcement})
 }

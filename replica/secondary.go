@@ -69,8 +69,14 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 	})
 }
 
-// prepareWrite has nothing to do without a payload, because a resynchronization has marked its regions in advance.
+// prepareWrite marks no region without a payload, because a resynchronization has marked its regions in advance.
 func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
+	if stored := c.state.getSnapshot(); c.hasDeferredRebuild.Load() && stored.IsRolledBack && !stored.IsRebuilding {
+		// The end of the resynchronization may have cleared IsRolledBack meanwhile.
+		if err := c.state.change(func(s *state) { s.IsRebuilding = s.IsRebuilding || s.IsRolledBack }); err != nil {
+			return err
+		}
+	}
 	switch w := payload.Write; {
 	case w != nil:
 		c.setVersion(dataVersion(session.ID))
@@ -98,7 +104,8 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 			if r := u.Resynchronization; r != nil {
 				c.setVersion(dataVersion(session.ID))
 				s.Checkpoints = s.Checkpoints.markRegions(r.Regions)
-				s.IsRebuilding, s.IsRolledBack = s.IsRebuilding || r.IsRebuild, s.IsRolledBack || r.IsRolledBack
+				c.hasDeferredRebuild.Store(r.MayBeComplete)
+				s.IsRebuilding, s.IsRolledBack = s.IsRebuilding || r.IsRebuild && !r.MayBeComplete, s.IsRolledBack || r.IsRolledBack
 			}
 			if u.Checkpoint != nil {
 				c.applyCheckpoint(s, *u.Checkpoint)

@@ -13,7 +13,7 @@ type state struct {
 	ID CopyID `json:"id"`
 	replicaSet
 	origin
-	// IsRebuilding is set while a resynchronization overwrites a stale or empty copy, whose data is then of no single time.
+	// IsRebuilding is set while a resynchronization overwrites a stale, rolled-back or empty copy, whose data is then of no single time.
 	IsRebuilding bool `json:"is_rebuilding,omitzero"`
 	// IsRolledBack is set if a write counter shows that the data may be older than the generation states.
 	IsRolledBack bool           `json:"is_rolled_back,omitzero"`

@@ -18,6 +18,16 @@ const trailerSize = 1
 // trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
 const trailerValue = 0xa5
 
+// PrepareComparison is SetSize for the current size.
+func (f *File) PrepareComparison() error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return f.checkAndDropCache()
+}
+
+// checkAndDropCache drops the page cache, in which a read may have kept the page of a failed write.
+func (f *File) checkAndDropCache() error { return cmp.Or(f.Check(), dropPageCache(f.data)) }
+
 // SetSize durably sets the volume's size before a resynchronization. If the size changes, only sectors of zeros stay readable.
 func (f *File) SetSize(size int64) error {
 	if size <= 0 || size%SectorSize != 0 {
@@ -25,8 +35,7 @@ func (f *File) SetSize(size int64) error {
 	}
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	// A read may have kept the page of a failed write in the cache.
-	if err := cmp.Or(f.Check(), dropPageCache(f.data)); err != nil || size == f.Size() {
+	if err := f.checkAndDropCache(); err != nil || size == f.Size() {
 		return err
 	}
 	if err := f.checksums.reset(bytes.NewReader(nil), size); err != nil {

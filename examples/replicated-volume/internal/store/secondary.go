@@ -43,7 +43,12 @@ func (c *volumeCopy) serveMirrorWrite(_ context.Context, argument rpc.Message) (
 
 // serveBeginResynchronization gets a size only if the whole volume will be compared, because a change of size loses the data.
 func (c *volumeCopy) serveBeginResynchronization(_ context.Context, argument rpc.Message) (rpc.Message, error) {
-	return rpc.Message{}, c.local.ApplyWrite(argument.Session, func() error { return c.data.SetSize(cmp.Or(argument.Size, c.data.Size())) })
+	currentSize := c.data.Size()
+	size := cmp.Or(argument.Size, currentSize)
+	if size > 0 && size == currentSize { // After ApplyWrite, a copy that has only lost power could not be promoted.
+		return rpc.Message{}, c.data.PrepareComparison()
+	}
+	return rpc.Message{}, c.local.ApplyWrite(argument.Session, func() error { return c.data.SetSize(size) })
 }
 
 func (c *volumeCopy) serveGetChecksum(ctx context.Context, argument rpc.Message) (rpc.Message, error) {

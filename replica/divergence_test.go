@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+// continueWithoutWitness lets b write alone, and returns when b has refused or resynchronized the stopped copy a.
+func continueWithoutWitness(a, b *testServer) PeerState {
+	term := b.waitForTerm()
+	term.requireWrite(2, 1)
+	a.openCopy()
+	var peer PeerStatus
+	a.waitUntil("the primary has refused or resynchronized the copy", func() bool {
+		peer = term.owner.GetStatus().Peers[0]
+		return peer.State == PeerCurrent || strings.Contains(peer.Error, errDiverged.Error())
+	})
+	return peer.State
+}
+
+// Bug 902. The disks equal those of TestInterruptedWriteIsDiscardedAfterPowerLossOfBothCopies.
+func TestReturningCopyKeepsWritesAfterRollbackWithinTerm(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	restore := b.takeSnapshot()
+	term.requireWrite(0, 2)
+	a.crashProcess()
+	restore()
+	continueWithoutWitness(a, b)
+	var failure error
+	if a.blocks[0].Load() != 2 {
+		failure = errors.New("the only copy with the acknowledged write was overwritten")
+	}
+	testenv.ExpectFailure(t, 902, failure)
+}
+
+// Bug 902. No acknowledged write is lost, so the copy must need no operator.
+func TestInterruptedWriteIsDiscardedAfterPowerLossOfBothCopies(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	cutSecondaryPower := b.saveCounter()
+	term.requireWrite(0, 1)
+	cutPrimaryPower := a.saveCounter()
+	term.interruptWrite(0, 2, a)
+	cutPrimaryPower()
+	cutSecondaryPower()
+	requireEqual(t, "the state of a", continueWithoutWitness(a, b), PeerCurrent)
+	requireEqual(t, "the data of a", a.getBlocks(), b.getBlocks())
+}
