@@ -33,6 +33,9 @@ type CopyConfig struct {
 	// Directory holds the copy's ID and write counter. It must exist, on the disk that has the data.
 	// It is resolved once, after filepath.Clean. A state file in it must not be a symbolic link.
 	Directory string
+	// IsCopied states that Directory was copied. It has an effect only if a release without Copy.ConfirmMove has last opened
+	// it, because the copy detects that by itself otherwise.
+	IsCopied bool
 	// Peers names the servers of the other copies, as HostConfig.Call expects them. Copy.SetPeers changes them.
 	Peers []string
 	// Resynchronize makes extents of the copy on session.Server equal to this one's, through its ApplyWrite with session.

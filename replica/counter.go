@@ -98,7 +98,7 @@ type counterFloor struct {
 
 func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.CheckpointCount} }
 
-// counterFile is a writeCounter beside the data. A write does not sync it, so a power loss, a failure of the file system
+// counterFile is a writeCounter beside the data. Most writes do not sync it, so a power loss, a failure of the file system
 // or a damaged block can lower it. The copy then waits for a resynchronization by the witness, which is safe.
 type counterFile struct {
 	file *os.File
@@ -164,9 +164,28 @@ func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
 func (f *counterFile) raiseTo(floor writeCounter) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	return f.storeFloor(floor, syncLater)
+}
+
+// recordAcknowledgment syncs the first acknowledgment of each term, so that Term.hasDiverged sees it after a power loss.
+func (f *counterFile) recordAcknowledgment(acknowledged position) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	mode := syncLater
+	if f.getValue().Acknowledged.Token < acknowledged.Token {
+		mode = syncNow
+	}
+	return f.storeFloor(writeCounter{Acknowledged: acknowledged}, mode)
+}
+
+// storeFloor is raiseTo for a caller that holds mutex.
+func (f *counterFile) storeFloor(floor writeCounter, mode syncMode) error {
 	value := f.getValue()
 	value.raiseTo(floor)
 	err := f.writeRecord(latestCounterOffset, value)
+	if err == nil && mode == syncNow {
+		err = f.blocks.syncData()
+	}
 	if err == nil {
 		f.value.Store(&value)
 	}

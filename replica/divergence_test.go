@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -51,4 +53,23 @@ func TestInterruptedWriteIsDiscardedAfterPowerLossOfBothCopies(t *testing.T) {
 	cutSecondaryPower()
 	requireEqual(t, "the state of a", continueWithoutWitness(a, b), PeerCurrent)
 	requireEqual(t, "the data of a", a.getBlocks(), b.getBlocks())
+}
+
+// Bug 904.
+func TestReturningTargetKeepsItsWritesAfterPowerLoss(t *testing.T) {
+	a, b := startStoppedPair(t, modeFiles)
+	a.waitForTerm().requireWrite(0, 1)
+	swapBack := a.moveDirectory()
+	requireError(t, a.openCopy().ConfirmMove(), nil)
+	path := filepath.Join(a.directory, counterFileName)
+	file := &faultyFile{memoryFile: memoryFile{readTestFile(t, path)}, synced: readTestFile(t, path)}
+	a.getCopy().counter.blocks = file
+	a.waitForTerm().requireWrite(0, 2)
+	b.directory = a.directory
+	b.blocks[0].Store(2)
+	swapBack()
+	requireError(t, os.WriteFile(path, file.synced, 0o600), nil)
+	a.restartCell()
+	continueWithoutWitness(b, a)
+	requireEqual(t, "block 0 of the target", b.blocks[0].Load(), 2)
 }

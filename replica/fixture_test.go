@@ -69,6 +69,7 @@ type testServer struct {
 	name, directory string
 	mode            testMode
 	peers           []string
+	isCopied        bool
 	hostConfig      HostConfig
 	process         atomic.Pointer[testProcess]
 	blocks          [blockCount]atomic.Int64
@@ -305,7 +306,7 @@ func (s *testServer) tryOpenCopy() (err error) {
 		}
 		host, hostError := OpenHost(config)
 		requireError(s.t, hostError, nil)
-		if p.Copy, err = host.OpenCopy(CopyConfig{Volume: s.id, Directory: s.directory, Peers: s.peers, Resynchronize: copyExtents}); err != nil {
+		if p.Copy, err = host.OpenCopy(CopyConfig{Volume: s.id, Directory: s.directory, Peers: s.peers, IsCopied: s.isCopied, Resynchronize: copyExtents}); err != nil {
 			requireError(s.t, host.Close(), nil)
 		}
 	}

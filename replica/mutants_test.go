@@ -42,6 +42,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a restored directory confirms", "origin.go", "if s.IsMoved {", "if true {", "RestoredDirectoryConfirms"},
 		{"a restored sole copy confirms itself", "origin.go", "s.isCopied() && !s.IsMoved }", "false }", "RestoredSoleCopyWaits"},
 		{"a diverged copy is overwritten", "resynchronize.go", "if t.hasDiverged(m.report)", "if false", "ReturningTargetKeeps"},
+		{"no acknowledgment is synced", "counter.go", "mode = syncNow", "", "ReturningTargetKeepsItsWritesAfter"},
 		{"writes are acknowledged in any order", "term.go", "waitUpTo(ctx, w.Position.Sequence)", "waitUpTo(ctx, 0)", "SnapshotDuringConcurrent"},
 		{"a secondary counts a write after a gap", "pending_writes.go", "if w.Finished == (position{})", "if true", "SnapshotDuringConcurrent"},
 		{"a report reveals no restart", "candidacy.go", "recordAnswer(answer.Incarnation)", "recordProgress()", "LatePing"},

@@ -56,7 +56,8 @@ func (c *Copy) checkOrigin() error {
 		return fmt.Errorf("replica: %w", err)
 	}
 	return c.state.change(func(s *state) {
-		if s.BirthID != "" && s.BirthID != birthID {
+		isKnown := s.BirthID != "" || s.HasGeneration && c.config.IsCopied
+		if isKnown && s.BirthID != birthID {
 			sources := append(slices.Clone(s.SourceIDs), s.getMemberID())
 			s.origin = origin{MemberID: CopyID(rand.Text()), SourceIDs: sources[max(0, len(sources)-maxSourceCount):]}
 			c.logger.Warn("the directory is a copy of another, and gets a new ID", "directory", c.directory.path, "id", s.MemberID)

@@ -119,6 +119,36 @@ func TestTargetOfMoveWaitsForOtherCopy(t *testing.T) {
 	a.waitForTerm().requireBlock(0, 1)
 }
 
+// Bug 906. The test first requires that the status shows the wait.
+func TestTargetOfMoveServesWhileOtherCopyIsDown(t *testing.T) {
+	a, _ := startStoppedPair(t, modeFiles)
+	a.moveDirectory()
+	c := a.openCopy()
+	requireError(t, c.ConfirmMove(), nil)
+	a.startRun()
+	a.waitUntil("the target is stale or primary", func() bool { return c.GetStatus().Role != RoleSecondary })
+	var failure error
+	if role := c.GetStatus().Role; role != RolePrimary {
+		failure = fmt.Errorf("the role of the target is %s, expected %s", role, RolePrimary)
+	}
+	testenv.ExpectFailure(t, 906, failure)
+}
+
+// Bug 905. Earlier releases stored no BirthID.
+func TestDirectoryMovedDuringUpgradeGetsNewID(t *testing.T) {
+	a, b := startStoppedPair(t, modeFiles)
+	sourceID := a.openCopy().ID()
+	requireError(t, a.getCopy().state.change(func(s *state) { s.BirthID = "" }), nil)
+	a.moveDirectory()
+	a.isCopied = true
+	targetID := a.openCopy().ID()
+	requireEqual(t, "the equality of both IDs", targetID == sourceID, false)
+	a.stopProcess()
+	requireEqual(t, "the ID after a restart", a.openCopy().ID(), targetID)
+	b.waitForCompleteTerm()
+	b.requireMembers(a, b)
+}
+
 // Bug 277.
 func TestRestoredDirectoryConfirmsNoCopy(t *testing.T) {
 	a, b := startStoppedPair(t, modeFiles)

@@ -26,9 +26,10 @@ var errNoCopyID = errors.New("the other copy reports no ID; upgrade it")
 // Config describes one copy of a pair, for Open.
 type Config struct {
 	Client *volease.Client
-	// Volume, Directory and Options are as in CopyConfig.
+	// Volume, Directory, IsCopied and Options are as in CopyConfig.
 	Volume    volease.VolumeID
 	Directory string
+	IsCopied  bool
 	Options   []volease.AcquireOption
 	Peer      Peer
 	// Resynchronize is CopyConfig.Resynchronize for the whole volume. It must also return when the other copy stops answering.
@@ -62,7 +63,7 @@ func Open(config Config) (*Copy, error) {
 		return nil, err
 	}
 	c, err := host.OpenCopy(CopyConfig{
-		Volume: config.Volume, Directory: config.Directory, Options: config.Options, Peers: []string{pairServer},
+		Volume: config.Volume, Directory: config.Directory, IsCopied: config.IsCopied, Options: config.Options, Peers: []string{pairServer},
 		Resynchronize: func(ctx context.Context, session Session, _ []Extent) error {
 			return config.Resynchronize(ctx, session)
 		},

@@ -84,7 +84,7 @@ func (c *Copy) GetStatus() Status {
 		status.Role = RoleRebuilding
 	case !stored.HasGeneration:
 		status.Role = RoleEmpty
-	case stored.IsRolledBack, refused != nil && *refused == stored.Generation:
+	case stored.IsRolledBack, stored.isCopied() && !stored.isSoleCopy(), refused != nil && *refused == stored.Generation:
 		status.Role = RoleStale
 	default:
 		status.Role = RoleSecondary

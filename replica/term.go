@@ -105,7 +105,7 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	if err := t.commitRequest(ctx, extent, t.mirrors.canAcknowledgeWrite); err != nil {
 		return err
 	}
-	if err := t.writeDisk(func() error { return t.owner.counter.raiseTo(writeCounter{Acknowledged: w.Position}) }); err != nil {
+	if err := t.writeDisk(func() error { return t.owner.counter.recordAcknowledgment(w.Position) }); err != nil {
 		return err
 	}
 	return t.waitForValidity(ctx)

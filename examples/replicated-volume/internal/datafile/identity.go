@@ -5,12 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
 // ErrReplaced means that the path of the data file no longer names it. The file itself may be intact.
 var ErrReplaced = errors.New("was renamed, replaced or unlinked")
+
+// LacksIdentity reports whether the operator has deleted the stored identity in directory, as after a move, or it never had one.
+func LacksIdentity(directory string) bool {
+	info, err := os.Stat(filepath.Join(directory, identityFileName))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0
+}
 
 // fileIdentity is stable across reboots, unlike a device number.
 type fileIdentity struct {
