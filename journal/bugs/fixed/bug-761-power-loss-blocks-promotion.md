@@ -5,4 +5,4 @@
 - **Cause:** A lower write counter marked the copy as rebuilding, although a power loss lowers that of a complete copy too.
 - **Fix:** Only an outdated state marks a rebuild: a lower generation, a sole-copy set, or a restored directory. The copy still does not take over by itself, because its state equals that after the rollback of a block device, and a witness has shown later writes. A new boot ID does not separate the two: a rollback usually has one, and a remount has none.
 - **Test:** `TestCompleteCopyCanBePromotedAfterItsPowerLoss` in `replica`.
-- **Cost:** `Promote` also accepts a block-level rollback within the current generation whose resynchronization is incomplete. Its data is then of no single time.
+- **Cost:** This fix caused [bug 901](bug-901-promotion-of-partial-rollback.md). Since then, such a copy can be promoted only until its first write.

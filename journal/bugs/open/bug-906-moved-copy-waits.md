@@ -1,0 +1,8 @@
+# Bug 906: a moved copy waits while the other current copy is down
+
+- **Found by:** an independent tester (a model), in the fix of [bug 277](../fixed/bug-277-data-file-overwritten-in-place.md). `d0ca6e42` serves at once.
+- **How it shows:** One server is down, the volume is idle, and the other copy is moved as documented. The volume has no primary until that server returns, or until `Promote`.
+- **Why it stays:** The target cannot see whether its source was deleted. If it wrote alone, the source and the other copy would have no trace of that, and would serve old data after a restart of the cell, which was bug 277.
+  Lost writes are worse than this wait ([the decision](../../decisions/copied-directories.md)).
+- **What is fixed:** The waiting copy reported the role `secondary`, and now reports `stale`. Both guides tell the operator to keep the other copies running.
+- **Test:** `TestTargetOfMoveServesWhileOtherCopyIsDown` in `replica`, which requires that role, and is then expected to fail.
