@@ -24,7 +24,7 @@ func (f fixedSizeFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (fixedSizeFile) allocateSpace(int64) error { return syscall.ENOSPC }
 
-// Bug 900. The records grow to three times their size after the file system has become full.
+// Bug 900. The records grow to six times their size after the file system has become full.
 func TestStateFileCommitsOnFullFileSystem(t *testing.T) {
 	t.Parallel()
 	const batchCount, batchSize, recordSize = 10, 50, 600
@@ -46,7 +46,7 @@ func TestStateFileCommitsOnFullFileSystem(t *testing.T) {
 	log.commitMutex.Lock()
 	log.file.file = fixedSizeFile{log.file.file, int64(len(readTestFile(t, path)))}
 	log.commitMutex.Unlock()
-	for size := recordSize; size <= 3*recordSize; size += recordSize / 10 {
+	for size := recordSize; size <= 6*recordSize; size += recordSize / 10 {
 		writeRecords(size)
 		log.commitMutex.Lock()
 		values, err := (&logFile{file: log.file.file}).loadValues()
