@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -396,7 +397,7 @@ func (s *testServer) getBlocks() (values [blockCount]int64) {
 }
 
 // takeSnapshot saves the directory and the data. No write may be in progress. restore crashes the process first. It keeps
-// the inodes, as the rollback of a block device does.
+// the inodes, as the rollback of a block device does, except below replacedFilesSubtest.
 func (s *testServer) takeSnapshot() (restore func()) {
 	if p := s.process.Load(); p != nil {
 		p.fence.mutex.RLock()
@@ -408,6 +409,10 @@ func (s *testServer) takeSnapshot() (restore func()) {
 	requireError(s.t, os.CopyFS(directory, os.DirFS(s.directory)), nil)
 	return func() {
 		s.crashProcess()
+		if strings.Contains(s.t.Name(), replacedFilesSubtest) {
+			s.wipeDisk()
+			requireError(s.t, os.CopyFS(s.directory, os.DirFS(directory)), nil)
+		}
 		entries, err := os.ReadDir(s.directory)
 		requireError(s.t, err, nil)
 		for _, entry := range entries {

@@ -7,23 +7,36 @@ import (
 	"time"
 )
 
+// replacedFilesSubtest is the name of the subtests in which takeSnapshot restores new files.
+const replacedFilesSubtest = "replaced_files"
+
+// runRestoreTest runs test for the rollback of a block device, and for a restore from a backup.
+func runRestoreTest(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("same_files", test)
+	t.Run(replacedFilesSubtest, test)
+}
+
 func TestFirstWriteOfEachSessionMakesEarlierStateStale(t *testing.T) {
-	a, b := createPair(t, modePair)
-	term := a.waitForCompleteTerm()
-	term.requireWrite(0, 1)
-	expected := b.getState().Generation.Next(term.Lease().Token())
-	b.stopProcess()
-	restore := b.takeSnapshot()
-	a.waitUntil("the session has ended", func() bool { return a.getCopy().GetStatus().IsDegraded })
-	b.openCopy()
-	term.waitForPeers()
-	term.requireWrite(0, 2)
-	term.requireWrite(0, 3)
-	requireEqual(t, "the generation of a", a.getState().Generation, expected)
-	requireEqual(t, "the generation of b", b.getState().Generation, expected)
-	a.stopProcess()
-	restore()
-	b.requireStale()
+	runRestoreTest(t, func(t *testing.T) {
+		a, b := createPair(t, modePair)
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		expected := b.getState().Generation.Next(term.Lease().Token())
+		b.stopProcess()
+		restore := b.takeSnapshot()
+		a.waitUntil("the session has ended", func() bool { return a.getCopy().GetStatus().IsDegraded })
+		b.openCopy()
+		term.waitForPeers()
+		term.requireWrite(0, 2)
+		term.requireWrite(0, 3)
+		requireEqual(t, "the generation of a", a.getState().Generation, expected)
+		requireEqual(t, "the generation of b", b.getState().Generation, expected)
+		a.stopProcess()
+		restore()
+		b.requireStale()
+	})
 }
 
 func TestFirstWriteOfRestartedSoleCopyMakesEarlierStateStale(t *testing.T) {
@@ -65,32 +78,34 @@ func TestInterruptedAdvanceOfBothCopiesLeavesOtherCopyEligible(t *testing.T) {
 
 // Bug 277. Both copies keep their generation, so only the write counters differ.
 func TestRolledBackCopyYieldsToWitness(t *testing.T) {
-	t.Parallel()
-	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
-		t.Run(name, func(t *testing.T) {
-			runPairTest(t, func(t *testing.T, a, _ *testServer) {
-				restored, witness := a.servers[index], a.servers[1-index]
-				term := a.waitForCompleteTerm()
-				term.requireWrite(0, 1)
-				restore := restored.takeSnapshot()
-				term.requireWrite(0, 2)
-				witness.crashProcess()
-				restore()
-				witness.openCopy()
-				restored.startRun()
-				a.waitUntil("the restored copy is stale", func() bool {
-					if term := restored.findTerm(); term != nil {
-						_, err := term.readBlock(0)
-						requireError(t, err, ErrNotPrimary)
-					}
-					return restored.getCopy().GetStatus().Role == RoleStale
+	runRestoreTest(t, func(t *testing.T) {
+		t.Parallel()
+		for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+			t.Run(name, func(t *testing.T) {
+				runPairTest(t, func(t *testing.T, a, _ *testServer) {
+					restored, witness := a.servers[index], a.servers[1-index]
+					term := a.waitForCompleteTerm()
+					term.requireWrite(0, 1)
+					restore := restored.takeSnapshot()
+					term.requireWrite(0, 2)
+					witness.crashProcess()
+					restore()
+					witness.openCopy()
+					restored.startRun()
+					a.waitUntil("the restored copy is stale", func() bool {
+						if term := restored.findTerm(); term != nil {
+							_, err := term.readBlock(0)
+							requireError(t, err, ErrNotPrimary)
+						}
+						return restored.getCopy().GetStatus().Role == RoleStale
+					})
+					witness.waitForCompleteTerm()
+					witness.stopProcess()
+					restored.waitForTerm().requireBlock(0, 2)
 				})
-				witness.waitForCompleteTerm()
-				witness.stopProcess()
-				restored.waitForTerm().requireBlock(0, 2)
 			})
-		})
-	}
+		}
+	})
 }
 
 func TestRolledBackSecondaryCannotWinDuringItsResynchronization(t *testing.T) {
@@ -161,46 +176,50 @@ func (s *testServer) requireYield() {
 
 // Bug 486.
 func TestSnapshotOfSecondaryDuringLastWriteYieldsToPrimary(t *testing.T) {
-	runPairTest(t, func(_ *testing.T, a, b *testServer) {
-		term := a.waitForCompleteTerm()
-		term.requireWrite(0, 1)
-		restore := term.writeWithSnapshot(2, b)
-		a.crashProcess()
-		restore()
-		a.openCopy()
-		b.requireYield()
-		a.waitForCompleteTerm()
-		a.stopProcess()
-		b.waitForTerm().requireBlock(0, 2)
+	runRestoreTest(t, func(t *testing.T) {
+		runPairTest(t, func(_ *testing.T, a, b *testServer) {
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := term.writeWithSnapshot(2, b)
+			a.crashProcess()
+			restore()
+			a.openCopy()
+			b.requireYield()
+			a.waitForCompleteTerm()
+			a.stopProcess()
+			b.waitForTerm().requireBlock(0, 2)
+		})
 	})
 }
 
 // Bug 486. Only a secondary has the last write.
 func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
-	t.Parallel()
-	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
-		t.Run(name, func(t *testing.T) {
-			v := newTestVolume(t, modeFiles, 4*time.Second)
-			v.createCopies(3)
-			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
-			term := a.waitForCompleteTerm()
-			term.requireWrite(0, 1)
-			restore := term.writeWithSnapshot(2, restored)
-			var updateCount atomic.Int32
-			witness.interceptCalls(func(_ context.Context, r request, handle func() error) error {
-				if r.Method == methodUpdate {
-					defer updateCount.Add(1)
-				}
-				return handle()
+	runRestoreTest(t, func(t *testing.T) {
+		t.Parallel()
+		for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+			t.Run(name, func(t *testing.T) {
+				v := newTestVolume(t, modeFiles, 4*time.Second)
+				v.createCopies(3)
+				a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+				term := a.waitForCompleteTerm()
+				term.requireWrite(0, 1)
+				restore := term.writeWithSnapshot(2, restored)
+				var updateCount atomic.Int32
+				witness.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+					if r.Method == methodUpdate {
+						defer updateCount.Add(1)
+					}
+					return handle()
+				})
+				v.waitUntil("the primary has begun an update after the write", func() bool { return updateCount.Load() >= 2 })
+				a.crashProcess()
+				v.servers[1].crashProcess()
+				restore()
+				restored.requireYield()
+				witness.waitForTerm().requireBlock(0, 2)
 			})
-			v.waitUntil("the primary has begun an update after the write", func() bool { return updateCount.Load() >= 2 })
-			a.crashProcess()
-			v.servers[1].crashProcess()
-			restore()
-			restored.requireYield()
-			witness.waitForTerm().requireBlock(0, 2)
-		})
-	}
+		}
+	})
 }
 
 // Bug 506. The primary fails before any other copy has learned that the last write was acknowledged.
@@ -250,28 +269,30 @@ func TestUpdateDoesNotCountWriteInProgress(t *testing.T) {
 
 // Bug 507. The write raises the counter of the restored copy, and the primary fails before it has advanced.
 func TestMirroredWriteDoesNotHideRollback(t *testing.T) {
-	runPairTest(t, func(t *testing.T, a, b *testServer) {
-		term := a.waitForCompleteTerm()
-		term.requireWrite(0, 1)
-		restore := b.takeSnapshot()
-		term.requireWrite(0, 2)
-		restore()
-		var isAnnouncing atomic.Bool
-		b.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
-			if r.Update.Resynchronization == nil {
-				return handle()
-			}
-			isAnnouncing.Store(true)
-			return waitForClose(ctx, nil)
+	runRestoreTest(t, func(t *testing.T) {
+		runPairTest(t, func(t *testing.T, a, b *testServer) {
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := b.takeSnapshot()
+			term.requireWrite(0, 2)
+			restore()
+			var isAnnouncing atomic.Bool
+			b.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+				if r.Update.Resynchronization == nil {
+					return handle()
+				}
+				isAnnouncing.Store(true)
+				return waitForClose(ctx, nil)
+			})
+			b.openCopy()
+			a.waitUntil("the primary announces the resynchronization", isAnnouncing.Load)
+			term.interruptWrite(2, 1, b)
+			b.interceptCalls(nil)
+			a.openCopy()
+			b.requireYield()
+			a.waitForCompleteTerm()
+			requireEqual(t, "block 0 of b", b.blocks[0].Load(), 2)
 		})
-		b.openCopy()
-		a.waitUntil("the primary announces the resynchronization", isAnnouncing.Load)
-		term.interruptWrite(2, 1, b)
-		b.interceptCalls(nil)
-		a.openCopy()
-		b.requireYield()
-		a.waitForCompleteTerm()
-		requireEqual(t, "block 0 of b", b.blocks[0].Load(), 2)
 	})
 }
 
@@ -306,4 +327,25 @@ func TestStaleCopyGetsNoWriteBeforeItHasStoredItsRebuild(t *testing.T) {
 	a.waitUntil("the primary announces the resynchronization", isAnnouncing.Load)
 	term.requireWrite(2, 1)
 	requireEqual(t, "the data of b", b.getBlocks(), [blockCount]int64{})
+}
+
+// Bug 506, for a restore from a backup. The restored copy does not compete, so it needs no handover.
+func TestBackupDuringLastWriteYieldsAfterImmediateCrash(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(replacedFilesSubtest+" "+name, func(t *testing.T) {
+			v := newTestVolume(t, modeFiles, 4*time.Second)
+			v.createCopies(3)
+			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := term.writeWithSnapshot(2, restored)
+			a.crashProcess()
+			v.servers[1].crashProcess()
+			restore()
+			restored.requireYield()
+			witness.waitForTerm().requireBlock(0, 2)
+			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
+		})
+	}
 }
