@@ -20,6 +20,7 @@ func runRestoreTest(t *testing.T, test func(*testing.T)) {
 
 func TestFirstWriteOfEachSessionMakesEarlierStateStale(t *testing.T) {
 	runRestoreTest(t, func(t *testing.T) {
+		t.Helper()
 		a, b := createPair(t, modePair)
 		term := a.waitForCompleteTerm()
 		term.requireWrite(0, 1)
@@ -79,6 +80,7 @@ func TestInterruptedAdvanceOfBothCopiesLeavesOtherCopyEligible(t *testing.T) {
 // Bug 277. Both copies keep their generation, so only the write counters differ.
 func TestRolledBackCopyYieldsToWitness(t *testing.T) {
 	runRestoreTest(t, func(t *testing.T) {
+		t.Helper()
 		t.Parallel()
 		for name, index := range map[string]int{"primary": 0, "secondary": 1} {
 			t.Run(name, func(t *testing.T) {
@@ -177,6 +179,7 @@ func (s *testServer) requireYield() {
 // Bug 486.
 func TestSnapshotOfSecondaryDuringLastWriteYieldsToPrimary(t *testing.T) {
 	runRestoreTest(t, func(t *testing.T) {
+		t.Helper()
 		runPairTest(t, func(_ *testing.T, a, b *testServer) {
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
@@ -195,6 +198,7 @@ func TestSnapshotOfSecondaryDuringLastWriteYieldsToPrimary(t *testing.T) {
 // Bug 486. Only a secondary has the last write.
 func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
 	runRestoreTest(t, func(t *testing.T) {
+		t.Helper()
 		t.Parallel()
 		for name, index := range map[string]int{"primary": 0, "secondary": 1} {
 			t.Run(name, func(t *testing.T) {
@@ -270,6 +274,7 @@ func TestUpdateDoesNotCountWriteInProgress(t *testing.T) {
 // Bug 507. The write raises the counter of the restored copy, and the primary fails before it has advanced.
 func TestMirroredWriteDoesNotHideRollback(t *testing.T) {
 	runRestoreTest(t, func(t *testing.T) {
+		t.Helper()
 		runPairTest(t, func(t *testing.T, a, b *testServer) {
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
@@ -339,13 +344,13 @@ func TestBackupDuringLastWriteYieldsAfterImmediateCrash(t *testing.T) {
 			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
-			restore := term.writeWithSnapshot(2, restored)
+			restore := term.writeWithSnapshot(3, restored)
 			a.crashProcess()
 			v.servers[1].crashProcess()
 			restore()
 			restored.requireYield()
-			witness.waitForTerm().requireBlock(0, 2)
-			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
+			witness.waitForTerm().requireBlock(0, 3)
+			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 3 })
 		})
 	}
 }
