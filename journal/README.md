@@ -7,6 +7,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
 [A starved host](checks/starved-host.md) traces the worst of them.
 
+[The testers of the fourth release and of its fixes](checks/bug-round-testers.md) list the untraced leads.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 
@@ -57,6 +58,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Handovers on request, and drains by cell](decisions/remote-handovers.md)
 - [Pacing drains, and rebalancing a large fleet](decisions/drain-pacing.md)
 - [Drains end on an observed successor](decisions/drains-end-on-a-successor.md)
+- [Lookups report deletions](decisions/lookups-report-deletions.md)
 
 ### Placement and membership
 
@@ -64,8 +66,11 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Spares, gateways and shared cells](decisions/heartbeat-count.md)
 - [Cells by pair of racks](decisions/rack-pair-cells.md)
 - [Reconfiguration](decisions/reconfiguration.md)
+- [Evidence for beginning, keeping and finishing a wave](decisions/wave-evidence.md)
 - [The acceptors choose the map](decisions/map-consensus.md)
 - [The state file and the migration](decisions/state-file-and-migration.md)
+- [Votes across forked chains](decisions/forked-chains.md)
+- [An acceptor enforces a map before it writes it](decisions/enforce-before-write.md)
 - [Moving a volume to another home](decisions/moving-volumes.md)
 - [Moving a volume through a transit cell](decisions/transit-cells.md)
 - [Upgrades from a release](decisions/upgrade.md)
@@ -78,6 +83,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Recovery of generations](decisions/generation-recovery.md)
 - [Package replica and the NBD example](decisions/replicated-volume.md)
 - [Replica sets and the write-intent bitmap](decisions/replica-sets.md)
+- [The state of copies must survive or reveal damage](decisions/replica-state-file.md)
+- [Copied directories](decisions/copied-directories.md)
 - [The example as a store with many volumes](decisions/example-store.md)
 - [Replicated volumes under load](decisions/replicas-under-load.md)
 
@@ -89,6 +96,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Stopping a wrapped command](decisions/run-wrapper.md)
 - [An inventory instead of the expiry log](decisions/inventory.md)
 - [Bulk import](decisions/volume-import.md)
+- [An idempotency key needs pods with acceptors](decisions/derived-volume-ids.md)
 - [Monitoring and service management](decisions/monitoring.md)
 - [Seeing servers and volumes without a primary](decisions/census.md)
 - [Health reports that match the lease path](decisions/health-reports.md)
@@ -113,6 +121,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Chance failures in the tests of commands, runbooks and the audit](decisions/test-reliability-commands.md)
 - [Chance failures in the audit and the scenario tests](decisions/test-reliability-scenarios.md)
 - [The margins of the audit under load](decisions/test-reliability-audit.md)
+- [Timing and the race detector](decisions/timing-and-the-race-detector.md)
 
 ## Open bugs by cause
 
@@ -126,7 +135,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
   [375](bugs/open/bug-375-cell-change-delays-handovers.md)
-- **An acceptor enforces only a stored map:** [612](bugs/open/bug-612-failed-disks-during-change.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
@@ -137,6 +145,20 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
+- **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
+  [811](bugs/open/bug-811-snapshot-between-pieces.md), [821](bugs/open/bug-821-isolated-rollback.md),
+  [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
+  [912](bugs/open/bug-912-changed-cell-without-map.md), [902](bugs/open/bug-902-rollback-within-term-overwrites-witness.md),
+  [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
+  [907](bugs/open/bug-907-failed-write-to-hole.md)
+- **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
+  [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
+  [885](bugs/open/bug-885-hold-down-outlasts-load.md)
+- **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
+  [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
+- **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
+  [928](bugs/open/bug-928-new-holder-shows-as-awaiting-copy.md),
+  [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md)
 
 ## Fixed bugs by cause
 
@@ -357,3 +379,59 @@ the history of expirations.
   [353](bugs/fixed/bug-353-first-recipe-races.md), [624](bugs/fixed/bug-624-dev-is-ready-too-early.md),
   [625](bugs/fixed/bug-625-agent-file-link.md), [626](bugs/fixed/bug-626-status-page-hides-age-of-check.md),
   [650](bugs/fixed/bug-650-launcher-exit-status-race.md)
+- **Stored state was trusted without a check:** [700](bugs/fixed/bug-700-damaged-state-file-loses-write.md),
+  [701](bugs/fixed/bug-701-three-first-copies.md), [760](bugs/fixed/bug-760-remount-leaves-copies-stale.md),
+  [763](bugs/fixed/bug-763-unreadable-sector-not-repaired.md), [800](bugs/fixed/bug-800-read-error-drops-valid-checksum.md),
+  [820](bugs/fixed/bug-820-unreadable-acceptor-state.md), [851](bugs/fixed/bug-851-verification-reads-page-cache.md),
+  [852](bugs/fixed/bug-852-restored-directory-after-reboot.md), [853](bugs/fixed/bug-853-old-checksum-survives-power-loss.md),
+  [855](bugs/fixed/bug-855-damaged-slot-after-power-loss.md), [857](bugs/fixed/bug-857-zeroed-sector-and-checksum.md),
+  [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
+  [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
+  [905](bugs/fixed/bug-905-move-during-upgrade.md)
+- **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
+  [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
+  [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md)
+- **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
+  [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
+  [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
+  [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md)
+- **Success or a diagnosis was reported without evidence:** [707](bugs/fixed/bug-707-second-controller-hides-frozen-volumes.md),
+  [708](bugs/fixed/bug-708-import-drops-column-or-fails-halfway.md),
+  [709](bugs/fixed/bug-709-standby-minimum-token-is-outdated.md), [710](bugs/fixed/bug-710-current-copy-refuses-term.md),
+  [711](bugs/fixed/bug-711-failed-state-file-counts-as-current.md), [712](bugs/fixed/bug-712-corrected-creation.md),
+  [713](bugs/fixed/bug-713-wave-that-holder-cannot-follow.md),
+  [714](bugs/fixed/bug-714-control-request-not-bound-to-credential.md),
+  [715](bugs/fixed/bug-715-header-gives-up-suspended-term.md), [761](bugs/fixed/bug-761-power-loss-blocks-promotion.md),
+  [850](bugs/fixed/bug-850-removal-by-other-address.md), [854](bugs/fixed/bug-854-eviction-reports-needed-copy.md),
+  [856](bugs/fixed/bug-856-promotion-during-upgrade.md), [863](bugs/fixed/bug-863-explain-blames-waiting-copy.md),
+  [867](bugs/fixed/bug-867-trust-corrupts-configuration.md), [881](bugs/fixed/bug-881-repeated-lease-id-lowers-generation.md)
+- **Fast failover missed a transition:** [598](bugs/fixed/bug-598-unestablished-session-waits-for-tick.md),
+  [740](bugs/fixed/bug-740-majority-in-own-rack-freezes.md), [741](bugs/fixed/bug-741-wait-until-valid-misses-wakeup.md),
+  [742](bugs/fixed/bug-742-suspension-outlasts-stall.md), [743](bugs/fixed/bug-743-short-partition-on-long-link.md),
+  [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
+  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
+- **A change of the map or of a key waited for too much, or for too little:**
+  [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
+  [752](bugs/fixed/bug-752-reused-address-blocks-replacement.md),
+  [830](bugs/fixed/bug-830-path-report-stays-at-retired-acceptor.md),
+  [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
+  [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
+  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
+- **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
+  [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
+  [726](bugs/fixed/bug-726-deletions-stall-handovers.md), [727](bugs/fixed/bug-727-crashed-waiters-freeze-volume.md),
+  [728](bugs/fixed/bug-728-connection-limit-costs-leases.md), [729](bugs/fixed/bug-729-restarted-client-is-refused.md),
+  [730](bugs/fixed/bug-730-slow-and-hung-disks.md)
+- **A call or a command did not end, could not be repeated, or kept an old setting:**
+  [762](bugs/fixed/bug-762-interrupted-creation.md), [764](bugs/fixed/bug-764-outdated-rank.md),
+  [770](bugs/fixed/bug-770-request-recipe-hangs.md), [771](bugs/fixed/bug-771-release-exited-never-returns.md),
+  [772](bugs/fixed/bug-772-drain-fails-after-deletion.md), [773](bugs/fixed/bug-773-import-blocks-on-pipe.md),
+  [774](bugs/fixed/bug-774-long-transfer-name.md), [775](bugs/fixed/bug-775-agent-keeps-old-certificate.md),
+  [860](bugs/fixed/bug-860-stopped-restart-leaves-agent-draining.md),
+  [922](bugs/fixed/bug-922-piped-import-writes-beside-symlink.md)
+- **An alert was false or missing:** [780](bugs/fixed/bug-780-outage-raises-no-critical-alert.md),
+  [781](bugs/fixed/bug-781-maintenance-raises-critical-alert.md),
+  [782](bugs/fixed/bug-782-denied-server-raises-firewall-alert.md), [920](bugs/fixed/bug-920-udp-probes-miscount-voters.md),
+  [921](bugs/fixed/bug-921-failover-raises-critical-alert.md),
+  [924](bugs/fixed/bug-924-cut-off-controller-reports-frozen-volumes.md),
+  [926](bugs/fixed/bug-926-upgrade-raises-critical-alert.md)

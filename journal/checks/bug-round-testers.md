@@ -1,0 +1,48 @@
+# Independent testers of `d0ca6e42` and of its fixes
+
+Each tester was a model that had not written the code, and ran unchanged programs as separate processes, on 3 to 10 CPUs of a busy machine. Every find has a bug file.
+
+## Testers of the release
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Recorded histories of the core | 870, 871 | 19 histories with 252,755 terms, including `volease run`, denials, recoveries and agents of `4ef5e91`: no overlap, stale answer, lost generation or falling token. Two of 109,706 handovers were late, under concurrent faults. |
+| Package `replica`, the example and the agent | 850 to 857, and the leads 880 and 881 | About 600,000 writes under faults, with three copies, 1,200 volumes, wipes and a rolling upgrade from `4ef5e91` |
+| The operator's tools | 854, 860, 862 to 868 | 1,630 s of random faults with moves and handovers, 12 disturbed rotations, 169 drains and 80 variants of files |
+
+The history checker judged the promises about overlaps, tokens, lookups, restart waits, generations, handovers, grants, fast failover, denials and disk writes. It excuses liveness
+on saturated CPUs, and judged nothing about the store, the inventory or the commands' exit codes.
+
+## Testers of the fixes
+
+| Fixes | Regressions | Missed variants | What held |
+| --- | --- | --- | --- |
+| The map and membership | 910 | 911, 913 | Four rolling upgrades and downgrades lost no lease. Six histories with 61,594 terms had no overlap. |
+| Storage | 900, 901, 906 | 902, 904, 905 | 123,000 writes under random faults and upgrades |
+| Clients, fast failover and key commands | In 741 | In 860 and 864 | Five histories with 39,979 terms. Of 6,000 random schedules, the same four failed as in the release. |
+| The inventory and alerts | 920, 921, 922, 924, 926 | 923, 925 | Three rounds of maintenance raised no critical alert. |
+| The agent and deletions | In 726 and 728 | | 183,387 terms without an overlap |
+
+They also read each changed test. These were less strict, and were repaired: `requireAbort`, `TestChangeWaitsIfStandbyDoesNotReachNewMajority`, the rollback tests' restores into new files,
+and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRestored` now expects damage per block instead of per sector, because the page cache fails whole blocks.
+
+## Leads that nobody has traced
+
+- A stall of 3.5 s ends terms that are 4 s old, also with plain leases and in the release. None ended at an age of 8 s. This is probably bug 59.
+- Servers that watch, with leases of 2 s, report "unknown" for healthy holders for up to 3.1 s, mostly during changes of the map.
+- Four terms expired in one history with mixed releases, during `map apply` with a dead ECMP path on an overloaded host.
+- Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
+- With fast failover, `volume delete` succeeded 0.8 s into a pause of the holder, which then acquired the volume again.
+- A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
+- `volume move` printed "does not fetch new maps" for current agents.
+- The Kubernetes controller cannot find the cluster after all its seed acceptors are retired. The controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
+- In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
+
+These come from reading alone:
+
+- The marks of deleted volumes survive a move away and back, so a drain could take a frozen volume for deleted.
+- The controller's path evidence is not per cell, so one blocked process may delay the waves of cells that it does not use.
+- `key rotate` skips a listed acceptor that is not in the map yet. A member that lacks only UDP, or one in a crash loop, is never excluded.
+- A volume that keeps losing and regaining its holder never counts as frozen.
+- `signing-key use` has a short race with the start of a wave.
+- `test/moves` reports the stored map as current, and the product the enforced one.
