@@ -76,3 +76,39 @@ func TestFastFailoverReturnsAfterBurstOfLoad(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 885, newSteadyPair(t, enableFailover).checkFailoverAfterBurst(6))
 }
+
+// checkFailoverDuringCrashLoops fails if the takeover is slow while loopCount other servers restart three times a second.
+func (p *failoverPair) checkFailoverDuringCrashLoops(loopCount int) error {
+	const lifetime, crashIndex, timeoutIndex = 330 * time.Millisecond, 45, 48
+	volumeIndex := 1
+	for index := range timeoutIndex {
+		var servers []*testbed.Server
+		for loopIndex := range loopCount {
+			server := p.AddServer(fmt.Sprint("crashing-", loopIndex), enableFailover, func(config *clientengine.Config) {
+				config.Location = fmt.Sprint("p0/crashing-", loopIndex)
+			})
+			volumeIndex++
+			server.Acquire(testbed.MakeVolume(volumeIndex))
+			servers = append(servers, server)
+		}
+		if index == crashIndex {
+			p.holder.Stop()
+		}
+		p.RunFor(lifetime)
+		for _, server := range servers {
+			server.Stop()
+		}
+	}
+	if !p.waiting.IsHeld() {
+		return fmt.Errorf("no takeover within %v", (timeoutIndex-crashIndex)*lifetime)
+	}
+	return nil
+}
+
+func TestCrashLoopsThatChangeMonitorsDelayNoFailover(t *testing.T) {
+	t.Parallel()
+	if err := newSteadyPair(t, enableFailover).checkFailoverDuringCrashLoops(2); err != nil {
+		t.Errorf("control with two crash loops: %v", err)
+	}
+	testenv.ExpectFailure(t, 890, newSteadyPair(t, enableFailover).checkFailoverDuringCrashLoops(6))
+}

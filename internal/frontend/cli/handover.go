@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -79,7 +80,10 @@ func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []
 	s.client = client
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
 	if err = run(s, command.Context()); command.Context().Err() == nil {
-		err = errors.Join(err, s.findDeletedVolumes(command.Context()), s.report.refuteDeletions(command.Context(), locateInventory(command, view)))
+		err = errors.Join(err, s.findDeletedVolumes(command.Context()))
+		if inventoryErr := s.report.refuteDeletions(command.Context(), locateInventory(command, view)); inventoryErr != nil {
+			defer fmt.Fprintln(command.ErrOrStderr(), "warning: deleted volumes were not all compared with the inventory:", inventoryErr)
+		}
 	}
 	stopProgress()
 	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))

@@ -12,8 +12,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-// inventoryUpdateDelay is the time that a running deletion gets to update the inventory after it has told the acceptors.
-const inventoryUpdateDelay = time.Second
+// inventoryLockTimeout limits the wait for a command that has the inventory's lock, and may be stopped.
+const inventoryLockTimeout = time.Minute
 
 // findDeletedVolumes corrects the failures of the volumes that have been deleted since. A standby that stops before its
 // holder, for example, fails a request at once.
@@ -31,15 +31,18 @@ func (s *handoverSession) findDeletedVolumes(ctx context.Context) error {
 }
 
 // refuteDeletions fails the requests for volumes that the inventory has again. The acceptors learn of that only at the
-// next grant. No job may be running.
+// next grant. After an error, the acceptors' answer stands for the unread rows. No job may be running.
 func (r *handoverReport) refuteDeletions(ctx context.Context, file inventory.File) error {
 	if r.counts[handover.OutcomeDeleted] == 0 {
 		return nil
 	}
 	listed, err := r.listDeletedInInventory(ctx, file)
 	if len(listed) > 0 {
-		time.Sleep(inventoryUpdateDelay)
+		lockCtx, cancel := context.WithTimeout(ctx, inventoryLockTimeout)
+		defer cancel()
+		lockErr := file.WaitForWriters(lockCtx) // A deletion tells the acceptors before it updates the inventory.
 		listed, err = r.listDeletedInInventory(ctx, file)
+		err = errors.Join(err, lockErr)
 	}
 	for _, key := range listed {
 		result := r.results[key]

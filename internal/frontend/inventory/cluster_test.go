@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -85,4 +86,33 @@ func TestDeletionWithOldMapAsksCurrentCellOfMovedVolume(t *testing.T) {
 	if err != nil || !slices.Equal(deletion.Refused, []Finding{{id, StateInUse}}) {
 		t.Errorf("DeleteVolumes = %+v, %v; expected a refusal with StateInUse", deletion, err)
 	}
+}
+
+// observedAcceptors call onDeletion when they learn of a deletion.
+type observedAcceptors struct {
+	fakeAcceptors
+	onDeletion func()
+}
+
+func (a observedAcceptors) DeleteVolumes(context.Context, placement.Acceptor, []placement.VolumeKey) error {
+	a.onDeletion()
+	return nil
+}
+
+func TestDeletionHoldsLockWhileAcceptorsLearnOfIt(t *testing.T) {
+	file := newFile(t)
+	id := createVolume(t, file, "disk")
+	waitErrs := make(chan error, len(file.Map.Acceptors))
+	cluster := Cluster{observedAcceptors{fakeAcceptors{newest: file.Map}, func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		waitErrs <- file.WaitForWriters(ctx)
+	}}, file.Map}
+	_, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{id})
+	requireNoError(t, err)
+	if err := <-waitErrs; !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("WaitForWriters returned %v during the deletion, expected a timeout", err)
+	}
+	requireNoError(t, file.WaitForWriters(t.Context()))
+	requireIDs(t, file)
 }

@@ -113,6 +113,15 @@ func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placemen
 	for index, result := range results {
 		failures[c.Map.Acceptors[index].ID] = result.Err
 	}
+	file := File{path, c.Map}
+	hasRows := len(deleted) > 0 && !errors.Is(file.checkExists(), ErrNoInventory)
+	if hasRows {
+		unlock, err := file.lock(ctx) // It covers the calls too, so that WaitForWriters outlasts a deletion that an acceptor reports.
+		if err != nil {
+			return Deletion{}, err
+		}
+		defer unlock()
+	}
 	acknowledgements := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (struct{}, error) {
 		return struct{}{}, c.sendKeys(member, deleted, func(keys []placement.VolumeKey) error {
 			if err := failures[member.ID]; err != nil {
@@ -121,7 +130,10 @@ func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placemen
 			return c.Client.DeleteVolumes(ctx, member, keys)
 		})
 	})
-	removedCount, err := File{path, c.Map}.removeVolumes(ctx, deleted)
+	removedCount, err := 0, ctx.Err()
+	if hasRows {
+		removedCount, err = file.removeVolumes(ctx, deleted)
+	}
 	return Deletion{removedCount, len(deleted) - removedCount, refused, findFailure(c.Map, acknowledgements), findNonVoter(c.Map, results)}, err
 }
 
@@ -190,15 +202,8 @@ func (v volumeIndex) selectIdleVolumes(m *placement.Map, voters []memberSet) (id
 	return idle, others
 }
 
+// removeVolumes needs the lock.
 func (f File) removeVolumes(ctx context.Context, volumes []*indexedVolume) (removedCount int, err error) {
-	if len(volumes) == 0 || errors.Is(f.checkExists(), ErrNoInventory) {
-		return 0, ctx.Err()
-	}
-	unlock, err := f.lock(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer unlock()
 	isRemovedByKey := make(map[placement.VolumeKey]bool, len(volumes))
 	for _, volume := range volumes {
 		isRemovedByKey[volume.Key] = false

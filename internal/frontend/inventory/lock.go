@@ -48,6 +48,15 @@ func (f File) lock(ctx context.Context) (func(), error) {
 	}
 }
 
+// WaitForWriters returns when the command that is changing the file has finished.
+func (f File) WaitForWriters(ctx context.Context) error {
+	unlock, err := f.lock(ctx)
+	if err == nil {
+		unlock()
+	}
+	return err
+}
+
 // lockBoth locks the files in the order of their paths, so that two commands cannot wait for each other.
 func lockBoth(ctx context.Context, first, second File) (isSameFile bool, unlock func(), err error) {
 	firstPath, firstErr := resolvePath(first.Path)

@@ -84,8 +84,12 @@ func (c *rowChecker) hasOtherLocation(field string, locations []string) bool {
 	return false
 }
 
-// findLocation returns the longest location of the map with which word begins, also in lower or upper case, or "".
+// findLocation returns the longest location of the map with which word begins, or "". A word with a slash also matches
+// in lower or upper case. One without, such as the priority "P1", does not.
 func (c *rowChecker) findLocation(word string) string {
+	if !strings.Contains(word, "/") && !c.m.HasLocation(word) {
+		return ""
+	}
 	for ; word != ""; word = placement.GetPod(word) {
 		for _, spelling := range []string{word, strings.ToLower(word), strings.ToUpper(word)} {
 			if c.m.HasLocation(spelling) {

@@ -82,6 +82,7 @@ func TestImportRefusesInexactLocationInIgnoredColumn(t *testing.T) {
 		requireInputError(t, err, "list.csv:2: column 3")
 	}
 	importList(t, newFile(t), "Name,Replica 1,Host\ndisk,p0/r1,P0/R1/host7\n", Counts{New: 1})
+	importList(t, newFile(t), "Name,Replica 1,Priority\ndisk,p0/r1,P1\n", Counts{New: 1})
 }
 
 func TestImportSkipsCommentedOutRows(t *testing.T) {

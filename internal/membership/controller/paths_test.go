@@ -132,7 +132,7 @@ func TestChangeIsAbortedIfPathFailsInLastWave(t *testing.T) {
 		change := c.startChange("ABFGH")
 		c.waitUntilLastWave()
 		c.injectPathFault(fault, holder, "FGH")
-		c.requireAbort(change, true) // The last wave has begun, so it must have been aborted.
+		c.requireAbort(change, true) // The last wave has begun, so only an abort passes. The status describes the refused retry.
 		c.requireEveryVolumeHeld()
 	})
 }

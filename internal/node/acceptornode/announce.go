@@ -85,12 +85,9 @@ func (n *Node) startComparisons(m *placement.Map, answered *sync.Map) {
 	targets = append(targets, others[:min(len(others), max(0, sampleSize))]...)
 	n.goroutines.Go(func() {
 		control.CallEach(targets, func(peer placement.Acceptor) (control.Versions, error) {
-			own := n.getVersions()
-			versions, err := n.newClient().CompareVersions(n.ctx, peer, own)
-			if err == nil || errors.Is(err, control.ErrUnauthenticated) {
-				if _, isDuplicate := answered.LoadOrStore(peer.ID, true); !isDuplicate {
-					n.handleComparison(peer, own, versions, err)
-				}
+			versions, err := n.compareVersions(peer)
+			if err == nil { // A rejected key is no answer, because the download that follows it can fail.
+				answered.Store(peer.ID, true)
 			}
 			return versions, err
 		})
@@ -144,12 +141,6 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 func (n *Node) compareVersions(peer placement.Acceptor) (control.Versions, error) {
 	own := n.getVersions()
 	versions, err := n.newClient().CompareVersions(n.ctx, peer, own)
-	n.handleComparison(peer, own, versions, err)
-	return versions, err
-}
-
-// handleComparison acts on the result of a call that has sent own to peer.
-func (n *Node) handleComparison(peer placement.Acceptor, own, versions control.Versions, err error) {
 	isForked := versions.IsForked || n.contradictsPeer(versions)
 	n.recordFork(peer, isForked)
 	switch {
@@ -162,6 +153,7 @@ func (n *Node) handleComparison(peer placement.Acceptor, own, versions control.V
 		_ = n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.requireVersion(now, versions.MapVersion, versions.UnchangedCells) })
 		n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
 	}
+	return versions, err
 }
 
 // fetchMapWithoutKey adopts the later map of a peer that rejects the acceptor's key, which a rollback may have restored (M10).

@@ -129,16 +129,28 @@ func (c stoppedClock) Now() clock.Instant { return c.now }
 // Bug 911. The periodic comparison makes at most one call per second, and so cannot reach expectedCallCount within waitTimeout.
 func TestUnansweredComparisonsAreRepeatedDuringRestartWait(t *testing.T) {
 	t.Parallel()
+	requireRepeatedCalls(t, "/v1/compare")
+}
+
+func TestFailedKeylessDownloadsAreRepeatedDuringRestartWait(t *testing.T) {
+	t.Parallel()
+	requireRepeatedCalls(t, "/v1/keyless-map")
+}
+
+// requireRepeatedCalls starts a node whose peers abort each request for failingPath, and reject the key of any other.
+func requireRepeatedCalls(t *testing.T, failingPath string) {
+	t.Helper()
 	const expectedCallCount = int64(2 * waitTimeout / time.Second)
 	c := startClusterOfSize(t, 5, placement.Topology{Timing: placement.Timing{LeaseDuration: 2 * time.Second, MaxLeaseDuration: 2 * time.Second}, CellsPerPod: 1})
 	c.enrolNodes()
 	c.stopNodes(0, 1, 2, 3, 4)
 	var callCount atomic.Int64
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/compare" {
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == failingPath {
 			callCount.Add(1)
+			panic(http.ErrAbortHandler)
 		}
-		panic(http.ErrAbortHandler)
+		http.Error(writer, control.ErrUnauthenticated.Error(), http.StatusUnauthorized)
 	})}
 	defer server.Close()
 	for _, config := range c.configs[1:] {
@@ -148,7 +160,7 @@ func TestUnansweredComparisonsAreRepeatedDuringRestartWait(t *testing.T) {
 	}
 	c.configs[0].Platform.Clock = stoppedClock{c.clock.Now()}
 	c.restartNode(0)
-	testenv.WaitUntil(t, waitTimeout, "the node has repeated its comparisons", func() bool { return callCount.Load() >= expectedCallCount })
+	testenv.WaitUntil(t, waitTimeout, "the node has repeated its calls", func() bool { return callCount.Load() >= expectedCallCount })
 }
 
 func TestLaterVersionEndsNoVoteAfterRestartWait(t *testing.T) {

@@ -6,4 +6,4 @@
 - **Fix:** Only a request that the holder has accepted delays the next batch. [Lookups report deletions](../../decisions/lookups-report-deletions.md), which end a request with the new outcome `deleted`. Before it reports, a command looks its failed volumes up once more. The same 6,000 handovers took 4 to 5 s, and exited with 0.
 - **Test:** `TestStoppedVolumesDelayNoBatch`, `TestOnlyMajorityAfterLatestTermProvesDeletion` and, on real processes, `testDeletionCorrectsFailure`.
 - **Cost:** One more lookup per failed volume. A volume that is stopped, but not deleted before the command ends, is still a failure, as is `transfer` of a deleted volume.
-- **A second case:** A second tester found that a volume which was deleted and imported again was still `deleted` until its next grant. The commands now report `no_primary` for a volume that the inventory has (`testImportRefutesDeletion`).
+- **A second case:** A second tester found that a volume which was deleted and imported again was still `deleted` until its next grant. The commands now report `no_primary` for a volume that the inventory has (`testImportRefutesDeletion`). They first waited 1 s for a running deletion, which was too short with 2 million volumes. A deletion now holds the inventory's lock while it tells the acceptors, and the commands wait for that lock (`TestDeletionHoldsLockWhileAcceptorsLearnOfIt`).

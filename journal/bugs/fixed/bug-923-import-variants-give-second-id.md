@@ -10,7 +10,7 @@
 | `#REF!` under `volume_id` | Text was refused only if another row had an ID in that column. |
 | The suffix of an ID alone | `resemblesID` needed a dot. |
 | A damaged stored ID whose name has a quote | `findName` searched the row for the unescaped name. |
-| `p1/r1/host7`, `s7 (p1/r1)` or `P1/R1` in an unknown column | Only exact locations were recognized. |
+| `p1/r1/host7`, `s7 (p1/r1)` or `P1/R1` in an unknown column | Only exact locations were recognized. A word without a slash must still match exactly, because `P1` can be a priority. |
 
 **Tests.** `TestImportGeneratesNoIDForRowThatMayHaveOne`, `TestCreateRefusesQuotedNameWhoseStoredIDIsDamaged` and `TestImportRefusesInexactLocationInIgnoredColumn`.
 

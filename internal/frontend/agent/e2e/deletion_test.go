@@ -4,6 +4,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -70,7 +71,8 @@ func testDeletionCorrectsFailure(t *testing.T, c *cluster) {
 }
 
 func testImportRefutesDeletion(t *testing.T, c *cluster) {
-	volume, inventoryFlag := c.createVolume(t), "--inventory-file="+filepath.Join(t.TempDir(), "volumes.csv")
+	inventoryPath := filepath.Join(t.TempDir(), "volumes.csv")
+	volume, inventoryFlag := c.createVolume(t), "--inventory-file="+inventoryPath
 	c.deleteVolume(t, volume)
 	runEvict := func(expectedCode int, expectedOutcome string) {
 		evict := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "evict", "evicted", volume, inventoryFlag, "--timeout=2s"))
@@ -82,4 +84,8 @@ func testImportRefutesDeletion(t *testing.T, c *cluster) {
 	importCommand.Stdin = strings.NewReader(volume + "\n")
 	testenv.RunCommand(t, testTimeout, importCommand)
 	runEvict(1, "no_primary")
+	if err := os.WriteFile(inventoryPath, []byte("vl1.damaged\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runEvict(0, "deleted")
 }
