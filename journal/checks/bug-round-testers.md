@@ -22,6 +22,9 @@ on saturated CPUs, and judged nothing about the store, the inventory or the comm
 | Clients, fast failover and key commands | In 741 | In 860 and 864 | Five histories with 39,979 terms. Of 6,000 random schedules, the same four failed as in the release. |
 | The inventory and alerts | 920, 921, 922, 924, 926 | 923, 925 | Three rounds of maintenance raised no critical alert. |
 | The agent and deletions | In 726 and 728 | | 183,387 terms without an overlap |
+| The acceptor's limits | 886 | 887, 890 | 8,000 random schedules on both builds. No token of 20,000 fell in an upgrade or a downgrade. |
+| Fixes 910, 911 and 913 | | In 911 | Eight rollbacks with a blocked download had no overlap. Three rolling upgrades lost no lease. |
+| Fixes 920 to 926 | In 726 and 923 | | 100 scrapes of about 50 acceptors took at most 0.04 s, and 2.01 s with half of them unreachable. |
 
 They also read each changed test. These were less strict, and were repaired: `requireAbort`, `TestChangeWaitsIfStandbyDoesNotReachNewMajority`, the rollback tests' restores into new files,
 and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRestored` now expects damage per block instead of per sector, because the page cache fails whole blocks.
@@ -36,6 +39,7 @@ and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRest
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
 - `volume move` printed "does not fetch new maps" for current agents.
 - The Kubernetes controller cannot find the cluster after all its seed acceptors are retired. The controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
+- With 300 waiters that had just crashed, one release took 3.0 s.
 - In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
 
 These come from reading alone:
@@ -46,3 +50,6 @@ These come from reading alone:
 - A volume that keeps losing and regaining its holder never counts as frozen.
 - `signing-key use` has a short race with the start of a wave.
 - `test/moves` reports the stored map as current, and the product the enforced one.
+- A peer that answers a starting acceptor with the same old map, and gets a later one during the restart wait, is not asked again in that wait.
+- An acceptor remembers refused requests for 65,536 to 131,072 volumes, so fix 925 may lapse beyond that.
+- On a slow link, the probe of a member that lacks UDP may outlast the scrape, and the member then counts as a voter.
