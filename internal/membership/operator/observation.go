@@ -45,7 +45,7 @@ func (s *session) observeStatuses(m *placement.Map, probesUDP bool) *observation
 	o := &observation{session: s, m: m, statuses: slices.Repeat([]control.Result[control.Status]{{Err: errUnresponsive}}, len(m.Acceptors))}
 	o.getHolders = sync.OnceValue(o.fetchHolders)
 	getStatus := control.Client.GetStatus
-	if probesUDP && s.DialContext == nil {
+	if probesUDP {
 		getStatus = control.Client.ProbeStatus
 	}
 	callAll(s, m.Acceptors, func(client control.Client, acceptor placement.Acceptor) (control.Status, error) {

@@ -44,7 +44,7 @@ type Client struct {
 	Keyring *keyring.Keyring
 	// PublicKey verifies fetched maps.
 	PublicKey placement.ClusterPublicKey
-	// DialContext is optional.
+	// DialContext replaces the host's network, and is optional. UDP ports are then not probed, because the probes would bypass it.
 	DialContext DialFunc
 }
 

@@ -27,7 +27,7 @@ const (
 // If a port does not answer, the state is StateUDPUnreachable. A read-only credential probes only the lookup port.
 func (c Client) ProbeStatus(ctx context.Context, member placement.Acceptor) (Status, error) {
 	status, err := c.GetStatus(ctx, member)
-	if err != nil || status.State == StateNoMap {
+	if err != nil || status.State == StateNoMap || c.DialContext != nil {
 		return status, err
 	}
 	status.UnreachablePorts, err = listUnreachablePorts(ctx, c.Keyring, member)
