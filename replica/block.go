@@ -31,7 +31,7 @@ type blockFile interface {
 	syncData() error
 	// writeBack starts to send the file to the disk, without a cache flush, which the next sync of any file there supplies.
 	writeBack()
-	// allocateSpace extends the file to size bytes, which a full file system then cannot refuse to a write.
+	// allocateSpace allocates the first size bytes of the file, which a full file system then cannot refuse to a write.
 	allocateSpace(size int64) error
 }
 
@@ -48,7 +48,7 @@ func (f diskFile) allocateSpace(size int64) error {
 	if err := errors.Join(unix.Fstat(int(f.Fd()), &file), unix.Fstatfs(int(f.Fd()), &fileSystem)); err != nil {
 		return err
 	}
-	if uint64(max(0, size-file.Size)) > fileSystem.Bavail*uint64(fileSystem.Bsize) {
+	if uint64(max(0, size-file.Blocks*512)) > fileSystem.Bavail*uint64(fileSystem.Bsize) {
 		return unix.ENOSPC
 	}
 	if err := unix.Fallocate(int(f.Fd()), 0, 0, size); !errors.Is(err, errors.ErrUnsupported) {

@@ -503,8 +503,16 @@ func (s *testServer) requireStale() {
 	s.t.Helper()
 	s.startRun()
 	s.waitUntil(s.name+" is stale or has had a term", func() bool { return s.getCopy().GetStatus().Role == RoleStale || s.getCopy().term.Load() != nil })
+	s.waitForCandidacyOfCopiedDirectory()
 	if s.getCopy().term.Load() != nil {
 		s.t.Fatalf("%s became primary with the blocks %v, expected it to be stale", s.name, s.getBlocks())
+	}
+}
+
+// waitForCandidacyOfCopiedDirectory is needed because such a directory is stale before it has competed.
+func (s *testServer) waitForCandidacyOfCopiedDirectory() {
+	if s.getCopy().state.getSnapshot().isCopied() {
+		time.Sleep(s.hostConfig.PeerTimeout)
 	}
 }
 

@@ -56,3 +56,20 @@ func TestStateFileCommitsOnFullFileSystem(t *testing.T) {
 	}
 	requireError(t, log.close(), nil)
 }
+
+// Bug 900.
+func TestLoadAllocatesHolesOfStateFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "state")
+	for _, size := range []int64{4 * initialLogSize, 8 * initialLogSize} {
+		log, err := openStateLog(path)
+		requireError(t, err, nil)
+		requireError(t, log.close(), nil)
+		var info syscall.Stat_t
+		requireError(t, syscall.Stat(path, &info), nil)
+		if info.Blocks*512 < info.Size {
+			t.Errorf("%d of %d bytes are allocated, expected all", info.Blocks*512, info.Size)
+		}
+		requireError(t, syscall.Truncate(path, size), nil)
+	}
+}

@@ -80,6 +80,7 @@ func loadLogFile(file diskFile) (*logFile, logValues, error) {
 	log := &logFile{file: file, halfBlockCount: countHalfBlocks(info.Size())}
 	values, err := log.loadValues()
 	if err == nil {
+		_ = file.allocateSpace(info.Size()) // A copied file can have holes. After a failure, the writes allocate them.
 		return log, values, log.writeSnapshot(values)
 	}
 	if errors.Is(err, errNoLogHeader) {

@@ -167,6 +167,7 @@ func (t *testTerm) writeWithSnapshot(value int64, s *testServer) (restore func()
 func (s *testServer) requireYield() {
 	s.t.Helper()
 	s.startRun()
+	s.waitForCandidacyOfCopiedDirectory()
 	s.waitUntil("the restored copy is stale", func() bool {
 		if term := s.findTerm(); term != nil {
 			_, err := term.readBlock(0)

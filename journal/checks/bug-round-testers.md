@@ -25,9 +25,10 @@ on saturated CPUs, and judged nothing about the store, the inventory or the comm
 | The acceptor's limits | 886 | 887, 890 | 8,000 random schedules on both builds. No token of 20,000 fell in an upgrade or a downgrade. |
 | Fixes 910, 911 and 913 | | In 911 | Eight rollbacks with a blocked download had no overlap. Three rolling upgrades lost no lease. |
 | Fixes 920 to 926 | In 726 and 923 | | 100 scrapes of about 50 acceptors took at most 0.04 s, and 2.01 s with half of them unreachable. |
+| Fixes 900 to 905 | In 900 and 906 | In 905 | Seven upgrades with 41,008 writes, and 34 power losses with 56,841, lost none. |
 
 They also read each changed test. These were less strict, and were repaired: `requireAbort`, `TestChangeWaitsIfStandbyDoesNotReachNewMajority`, the rollback tests' restores into new files,
-and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRestored` now expects damage per block instead of per sector, because the page cache fails whole blocks.
+`requireStale` and `requireYield` for such files, and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRestored` now expects damage per block instead of per sector, because the page cache fails whole blocks.
 
 ## Leads that nobody has traced
 
@@ -53,3 +54,4 @@ These come from reading alone:
 - A peer that answers a starting acceptor with the same old map, and gets a later one during the restart wait, is not asked again in that wait.
 - An acceptor remembers refused requests for 65,536 to 131,072 volumes, so fix 925 may lapse beyond that.
 - On a slow link, the probe of a member that lacks UDP may outlast the scrape, and the member then counts as a voter.
+- A repair read goes through `ApplyWrite`, so it may cause bug 903 too. On a full disk, the bitmaps of large volumes may outgrow a half of the state file.

@@ -210,3 +210,18 @@ func TestResizedVolumeHasNoWrittenSector(t *testing.T) {
 	requireNoError(t, errors.Join(f.Write(fillSectors("a"), 0), f.Write(make([]byte, SectorSize), 0), f.SetSize(2*testSize)))
 	requireData(t, f, make([]byte, testSize))
 }
+
+// Bug 905.
+func TestCopiedDirectoryIsRecognizedBeforeItsIdentityIsDeleted(t *testing.T) {
+	t.Parallel()
+	source, _ := createFilledFile(t)
+	target := t.TempDir()
+	requireNoError(t, os.CopyFS(target, os.DirFS(source)))
+	if IsCopied(source) || !IsCopied(target) {
+		t.Errorf("IsCopied = %v for the source and %v for the target, expected false and true", IsCopied(source), IsCopied(target))
+	}
+	requireNoError(t, os.Remove(filepath.Join(target, identityFileName)))
+	if !IsCopied(target) {
+		t.Error("IsCopied = false without a stored identity, expected true")
+	}
+}

@@ -14,10 +14,14 @@ import (
 // ErrReplaced means that the path of the data file no longer names it. The file itself may be intact.
 var ErrReplaced = errors.New("was renamed, replaced or unlinked")
 
-// LacksIdentity reports whether the operator has deleted the stored identity in directory, as after a move, or it never had one.
-func LacksIdentity(directory string) bool {
-	info, err := os.Stat(filepath.Join(directory, identityFileName))
-	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0
+// IsCopied reports whether directory has no stored identity, as after a move, or that of another data file.
+func IsCopied(directory string) bool {
+	stored, err := os.ReadFile(filepath.Join(directory, identityFileName))
+	if err != nil || len(stored) == 0 {
+		return err == nil || errors.Is(err, fs.ErrNotExist)
+	}
+	status, err := getFileStatus(unix.AT_FDCWD, filepath.Join(directory, dataFileName))
+	return err == nil && string(stored) != status.identity.String()
 }
 
 // fileIdentity is stable across reboots, unlike a device number.

@@ -75,7 +75,7 @@ func (c *volumeCopy) openFiles() (err error) {
 	var data atomic.Pointer[datafile.File] // Peers can call the copy as soon as it is on the host.
 	config := replica.CopyConfig{
 		Volume: c.volume, Directory: c.directory, Peers: c.listPeers(c.placement.get()), Resynchronize: c.resynchronizePeer,
-		IsCopied: datafile.LacksIdentity(c.directory),
+		IsCopied: datafile.IsCopied(c.directory),
 		CheckData: func() error {
 			if file := data.Load(); file != nil {
 				return file.Check()
