@@ -501,19 +501,26 @@ func (s *testServer) waitForCompleteTerm() *testTerm {
 // requireStale lets s compete until the lease is refused for its generation.
 func (s *testServer) requireStale() {
 	s.t.Helper()
-	s.startRun()
-	s.waitUntil(s.name+" is stale or has had a term", func() bool { return s.getCopy().GetStatus().Role == RoleStale || s.getCopy().term.Load() != nil })
-	s.waitForCandidacyOfCopiedDirectory()
-	if s.getCopy().term.Load() != nil {
-		s.t.Fatalf("%s became primary with the blocks %v, expected it to be stale", s.name, s.getBlocks())
-	}
+	s.runUntilStale(func() {
+		if s.getCopy().term.Load() != nil {
+			s.t.Fatalf("%s became primary with the blocks %v, expected it to be stale", s.name, s.getBlocks())
+		}
+	})
 }
 
-// waitForCandidacyOfCopiedDirectory is needed because such a directory is stale before it has competed.
-func (s *testServer) waitForCandidacyOfCopiedDirectory() {
+// runUntilStale lets s compete, and calls check repeatedly. A copied directory is stale before it has competed, so it gets a PeerTimeout.
+func (s *testServer) runUntilStale(check func()) {
+	s.t.Helper()
+	s.startRun()
+	earliestEnd, wasStale := time.Now(), false
 	if s.getCopy().state.getSnapshot().isCopied() {
-		time.Sleep(s.hostConfig.PeerTimeout)
+		earliestEnd = earliestEnd.Add(s.hostConfig.PeerTimeout)
 	}
+	s.waitUntil(s.name+" is stale", func() bool {
+		wasStale = wasStale || s.getCopy().GetStatus().Role == RoleStale
+		check()
+		return wasStale && time.Now().After(earliestEnd)
+	})
 }
 
 func (t *testTerm) waitForPeers() {

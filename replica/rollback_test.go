@@ -166,14 +166,11 @@ func (t *testTerm) writeWithSnapshot(value int64, s *testServer) (restore func()
 // requireYield lets s compete until it is stale, and requires that it answers no read.
 func (s *testServer) requireYield() {
 	s.t.Helper()
-	s.startRun()
-	s.waitForCandidacyOfCopiedDirectory()
-	s.waitUntil("the restored copy is stale", func() bool {
+	s.runUntilStale(func() {
 		if term := s.findTerm(); term != nil {
 			_, err := term.readBlock(0)
 			requireError(s.t, err, ErrNotPrimary)
 		}
-		return s.getCopy().GetStatus().Role == RoleStale
 	})
 }
 
