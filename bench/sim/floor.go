@@ -34,7 +34,7 @@ func (p *acceptorProcess) requestFloorReport(member placement.Acceptor) {
 		p.host.acceptorNode.Submit(func(now clock.Instant) {
 			p.keeper.ObserveReport(now, member.ID, report)
 			for _, page := range pages {
-				p.keeper.ObserveVolumeFloors(now, member.ID, page.IterateFloors)
+				p.engine.RaiseVolumeFloors(page.IterateFloors)
 			}
 		})
 	})

@@ -130,7 +130,7 @@ func (m *member) requestFloorReport(peer *member) {
 			onlyPage := peer.Engine.ReadRecoveryPage(wire.RecoveryRequest{})
 			m.Submit(func(now clock.Instant) {
 				keeper.ObserveReport(now, peer.GetID(), report)
-				keeper.ObserveVolumeFloors(now, peer.GetID(), onlyPage.IterateFloors)
+				m.Engine.RaiseVolumeFloors(onlyPage.IterateFloors)
 			})
 		}
 	})

@@ -27,7 +27,7 @@ type promiser struct {
 	voter    *voter
 	// The promises after a release go first, because P5 allows them a fifth of the time of P4.
 	handoverQueue, sendQueue *channel.SendQueue
-	// lastTurnQueue has those of them from maxSpacedTurn on. It overdraws the window, which crashed waiters could fill.
+	// lastTurnQueue has all promises from maxSpacedTurn on. It overdraws the window, which crashed waiters could fill.
 	lastTurnQueue *channel.SendQueue
 	vacancies     sparseArray[vacancy]
 	timers        timer.Heap[recordID]
@@ -306,12 +306,12 @@ func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter
 	}
 	switch {
 	case !shouldPush:
+	case turn >= maxSpacedTurn:
+		p.lastTurnQueue.Mark(peer, uint32(candidate.id))
 	case v.yieldUntil == 0:
 		p.sendQueue.Mark(peer, uint32(candidate.id))
-	case turn < maxSpacedTurn:
-		p.handoverQueue.Mark(peer, uint32(candidate.id))
 	default:
-		p.lastTurnQueue.Mark(peer, uint32(candidate.id))
+		p.handoverQueue.Mark(peer, uint32(candidate.id))
 	}
 }
 

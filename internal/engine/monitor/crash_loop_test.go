@@ -15,15 +15,26 @@ func (f *fixture) sendNamedBeacon(index, serverIndex int) {
 }
 
 func TestCrashLoopsDelayNoReportOfAnotherServer(t *testing.T) {
-	const loopCount, beaconsPerIncarnation, lastBeaconIndex = 2, 3, 150
-	f := newFixture(t)
+	newFixture(t).requireReportAmidCrashLoops(2, 1)
+}
+
+func TestCrashLoopsThatChangeMonitorsDelayNoReport(t *testing.T) {
+	newFixture(t).requireReportAmidCrashLoops(8, 4)
+}
+
+// requireReportAmidCrashLoops lets one in monitorCount processes of each loop select this monitor.
+func (f *fixture) requireReportAmidCrashLoops(loopCount, monitorCount int) {
+	f.t.Helper()
+	const beaconsPerIncarnation, lastBeaconIndex = 3, 150
 	failedAt := f.now.Add(lastBeaconIndex * beaconInterval)
 	for beaconIndex := range lastBeaconIndex + 6 {
 		if beaconIndex <= lastBeaconIndex {
 			f.sendNamedBeacon(0, 0)
 		}
 		for loopIndex := range loopCount {
-			f.sendNamedBeacon(1+loopIndex+beaconIndex/beaconsPerIncarnation*loopCount, 1+loopIndex)
+			if incarnation := beaconIndex / beaconsPerIncarnation; (incarnation+loopIndex)%monitorCount == 0 {
+				f.sendNamedBeacon(1+loopIndex+incarnation*loopCount, 1+loopIndex)
+			}
 		}
 		f.runFor(beaconInterval)
 	}
@@ -32,7 +43,7 @@ func TestCrashLoopsDelayNoReportOfAnotherServer(t *testing.T) {
 			return
 		}
 	}
-	t.Errorf("no report within %v of the failure; status: %+v", f.now.Sub(failedAt), f.monitor.GetStatus(f.now))
+	f.t.Errorf("no report within %v of the failure; status: %+v", f.now.Sub(failedAt), f.monitor.GetStatus(f.now))
 }
 
 func TestMassSilenceOfProcessesThatShareNamesIsNotReported(t *testing.T) {
@@ -46,4 +57,27 @@ func TestMassSilenceOfProcessesThatShareNamesIsNotReported(t *testing.T) {
 	}
 	f.runFor(3 * time.Second)
 	f.requireLapseCount(0)
+}
+
+// requireUnreportedSilence starts processCount processes under serverCount names, after crashCount of each name have crashed.
+func (f *fixture) requireUnreportedSilence(serverCount, processCount, crashCount int) {
+	f.t.Helper()
+	for index := range serverCount * crashCount {
+		f.sendNamedBeacon(processCount+index, index%serverCount)
+	}
+	f.runFor(beaconInterval)
+	for range 50 {
+		for index := range processCount {
+			f.sendNamedBeacon(index, index%serverCount)
+		}
+		f.runFor(beaconInterval)
+	}
+	f.requireLapseCount(serverCount * crashCount)
+	f.runFor(3 * time.Second)
+	f.requireLapseCount(serverCount * crashCount)
+}
+
+func TestMassSilenceAfterRestartsIsNotReported(t *testing.T) {
+	newFixture(t).requireUnreportedSilence(10, 10, 1)
+	newFixture(t).requireUnreportedSilence(2, 10, minCrashLoopCount)
 }

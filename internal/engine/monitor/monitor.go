@@ -51,7 +51,7 @@ type Monitor struct {
 func New(config Config) *Monitor {
 	return &Monitor{
 		config: config, ownerByID: map[paxoslease.Owner]*owner{}, reporter: reporter{endpoint: config.Endpoint}, scanAt: clock.Never,
-		symptoms: symptoms{racks: map[uint64]rackSymptoms{}}, servers: map[string]*server{},
+		symptoms: symptoms{racks: map[uint64]rackSymptoms{}, replacedCounts: map[*server]int{}}, servers: map[string]*server{},
 	}
 }
 
@@ -155,7 +155,7 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 		o.server = &server{}
 		m.servers[o.name] = o.server
 	}
-	o.server.startedAt = now
+	o.server.startedAt, o.server.newestOwner = now, o.id
 	o.server.ownerCount++
 	m.nextSlotIndex = (m.nextSlotIndex + 1) % maxSlotCount
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o

@@ -20,9 +20,10 @@ const (
 
 // server is what the owners with one name share. They may follow each other, or run side by side.
 type server struct {
-	// startedAt is the arrival of the first beacon of its newest owner.
-	startedAt  clock.Instant
-	ownerCount int
+	// startedAt is the arrival of the first beacon of newestOwner.
+	startedAt   clock.Instant
+	newestOwner paxoslease.Owner
+	ownerCount  int
 }
 
 // owner is what a monitor keeps for one server process.

@@ -11,6 +11,9 @@ const maxUnrelatedFailureCount = 2
 // minSymptomCount is the number of late beacons and hold-downs that shows the overload of an owner or a rack. One pause causes one.
 const minSymptomCount = 2
 
+// minCrashLoopCount is the number of replaced owners with one name that shows a crash loop. One restart causes one.
+const minCrashLoopCount = 2
+
 // conditionCounts counts the registered owners of one rack, or of all, by their condition.
 type conditionCounts struct{ total, overdue, heldDown, late int }
 
@@ -68,13 +71,22 @@ type symptoms struct {
 	all conditionCounts
 	// racks is keyed by rack hash.
 	racks map[uint64]rackSymptoms
+	// replacedCounts counts the replaced owners of each server.
+	replacedCounts map[*server]int
 }
 
+// update takes owners in the order of their registration.
 func (s *symptoms) update(now clock.Instant, owners []*owner) {
 	s.all = conditionCounts{}
 	clear(s.racks)
+	clear(s.replacedCounts)
 	for _, o := range owners {
 		if o.isReplaced(now) {
+			s.replacedCounts[o.server]++
+			continue
+		}
+		// Each process selects its own monitor, so the successor in a crash loop is usually unknown here.
+		if o.isOverdue(now) && o.id == o.server.newestOwner && s.replacedCounts[o.server] >= minCrashLoopCount {
 			continue
 		}
 		rack := s.racks[o.rackHash]

@@ -10,5 +10,5 @@
 // cell that becomes votable without either warning waits for answers, for at most 2% of a lease.
 //
 // A counter far ahead of the clocks is the floor of its volume only. A peer sends those in pages, and a cell also
-// waits for the first read of each peer, for as long as its pages keep arriving.
+// waits for the first read of each peer, for at most 20% of a lease.
 package tokenfloor

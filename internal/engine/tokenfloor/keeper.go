@@ -1,7 +1,6 @@
 package tokenfloor
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ type Engine interface {
 	transport.Handler
 	Configure(m *placement.Map, canVote func(placement.CellID) bool)
 	RaiseFloor(floor uint64)
-	RaiseVolumeFloors(floors iter.Seq2[placement.VolumeKey, uint64])
 }
 
 // Config describes one acceptor incarnation.
@@ -49,6 +47,8 @@ type Keeper struct {
 	survey survey
 	// updateAt is when update has work to do.
 	updateAt clock.Instant
+	// readWaitEnd is the result of GetReadWaitEnd.
+	readWaitEnd clock.Instant
 }
 
 // NewKeeper returns a Keeper whose engine does not vote before Configure.
@@ -113,20 +113,14 @@ func (k *Keeper) ObserveReport(now clock.Instant, peer placement.MemberID, repor
 }
 
 // BeginVolumeFloors follows the report of a peer that has floors of single volumes. Unless a read of them is in progress, it
-// returns true. The driver then passes each page to ObserveVolumeFloors, and calls EndVolumeFloors, also after a failure.
-func (k *Keeper) BeginVolumeFloors(now clock.Instant, peer placement.MemberID) bool {
-	read := &k.survey.peers[peer].volumeFloors
-	if read.isInProgress {
+// returns true. The driver then passes each page to the engine, and calls EndVolumeFloors, also after a failure.
+func (k *Keeper) BeginVolumeFloors(peer placement.MemberID) bool {
+	state := k.survey.peers[peer]
+	if state.volumeFloors.isInProgress {
 		return false
 	}
-	read.isInProgress, read.progressAt = true, now
+	state.volumeFloors.isInProgress, state.volumeFloors.askedAt = true, state.askedAt
 	return true
-}
-
-// ObserveVolumeFloors takes one page of the floors of peer.
-func (k *Keeper) ObserveVolumeFloors(now clock.Instant, peer placement.MemberID, floors iter.Seq2[placement.VolumeKey, uint64]) {
-	k.config.Engine.RaiseVolumeFloors(floors)
-	k.survey.peers[peer].volumeFloors.progressAt = now
 }
 
 // EndVolumeFloors ends the read that BeginVolumeFloors has begun.
@@ -134,6 +128,9 @@ func (k *Keeper) EndVolumeFloors(now clock.Instant, peer placement.MemberID) {
 	k.survey.peers[peer].volumeFloors = floorRead{isRepeated: true}
 	k.updateAt = now
 }
+
+// GetReadWaitEnd returns until when reads of volume floors have delayed a first vote, or 0. While they still do, it is their deadline.
+func (k *Keeper) GetReadWaitEnd() clock.Instant { return k.readWaitEnd }
 
 // Receive implements transport.Handler.
 func (k *Keeper) Receive(now clock.Instant, datagram transport.Datagram) {
@@ -158,7 +155,7 @@ func (k *Keeper) update(now clock.Instant) {
 		k.updateAt = firstRequestAt
 		return
 	}
-	k.updateAt = clock.Never
+	k.updateAt, k.readWaitEnd = clock.Never, min(k.readWaitEnd, now)
 	hasOpened := false
 	for _, cell := range k.cells {
 		if !k.isOpen[cell.id] || k.clusterMap.Cells[cell.id].IsJoint() {
@@ -169,6 +166,10 @@ func (k *Keeper) update(now clock.Instant) {
 		}
 		if opensAt := max(waitEnd, k.findAnswerDeadline(cell.peers)); now < opensAt {
 			k.updateAt = min(k.updateAt, opensAt)
+			continue
+		}
+		if deadline := k.findReadDeadline(cell.peers, waitEnd); now < deadline {
+			k.updateAt, k.readWaitEnd = min(k.updateAt, deadline), max(k.readWaitEnd, deadline)
 			continue
 		}
 		k.isOpen[cell.id] = true
@@ -198,13 +199,22 @@ func (k *Keeper) findAnswerDeadline(peers []placement.MemberID) clock.Instant {
 	timeout := min(k.clusterMap.Timing.LeaseDuration, placement.DefaultLeaseDuration) / 50
 	var deadline clock.Instant
 	for _, peer := range peers {
-		state := k.survey.peers[peer]
-		if !state.isAnswered {
+		if state := k.survey.peers[peer]; !state.isAnswered {
 			deadline = max(deadline, state.askedAt.Add(timeout))
 		}
-		// Repeated reads of several peers can overlap forever. A page gets the time that the first report has had.
-		if read := state.volumeFloors; read.isInProgress && !read.isRepeated {
-			deadline = max(deadline, read.progressAt.Add(k.restartWait/4))
+	}
+	return deadline
+}
+
+// findReadDeadline returns when the last unfinished first read of the volume floors of peers times out, or 0.
+func (k *Keeper) findReadDeadline(peers []placement.MemberID, waitEnd clock.Instant) clock.Instant {
+	// The timeout is part of the 5 s of P4. Pages that arrive after it still raise their floors.
+	timeout := min(k.clusterMap.Timing.LeaseDuration, placement.DefaultLeaseDuration) / 5
+	var deadline clock.Instant
+	for _, peer := range peers {
+		// Repeated reads of several peers can overlap forever.
+		if read := k.survey.peers[peer].volumeFloors; read.isInProgress && !read.isRepeated {
+			deadline = max(deadline, max(read.askedAt, waitEnd).Add(timeout))
 		}
 	}
 	return deadline

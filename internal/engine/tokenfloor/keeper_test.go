@@ -2,8 +2,6 @@ package tokenfloor
 
 import (
 	"fmt"
-	"iter"
-	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -37,7 +35,6 @@ func (*fixture) Receive(clock.Instant, transport.Datagram) {}
 func (*fixture) Advance(clock.Instant) clock.Instant       { return clock.Never }
 func (f *fixture) RaiseFloor(floor uint64)                 { f.floor = max(f.floor, floor) }
 
-func (*fixture) RaiseVolumeFloors(iter.Seq2[placement.VolumeKey, uint64]) {}
 func (f *fixture) Configure(_ *placement.Map, canVote func(placement.CellID) bool) {
 	f.isVoting = canVote(0)
 }
@@ -177,36 +174,61 @@ func (f *fixture) beginVolumeFloors() placement.MemberID {
 	for len(f.asked) > 0 {
 		f.answerRequest(0, 0)
 	}
-	if !f.keeper.BeginVolumeFloors(f.now, peer) || f.keeper.BeginVolumeFloors(f.now, peer) {
+	if !f.keeper.BeginVolumeFloors(peer) || f.keeper.BeginVolumeFloors(peer) {
 		f.Fatal("expected exactly one read of a peer at a time")
 	}
 	return peer
 }
 
-func TestFirstVoteWaitsForLastPageOfVolumeFloors(t *testing.T) {
-	f := newFixture(t, 0)
-	peer := f.beginVolumeFloors()
-	for range 20 {
-		f.runFor(time.Second)
+// runAndAnswer is runFor with peers that answer each request within a millisecond.
+func (f *fixture) runAndAnswer(duration time.Duration) {
+	for range duration / time.Millisecond {
 		for len(f.asked) > 0 {
 			f.answerRequest(0, 0)
 		}
-		f.keeper.ObserveVolumeFloors(f.now, peer, maps.All(map[placement.VolumeKey]uint64{}))
-		f.requireState(false, 0)
+		f.runFor(time.Millisecond)
 	}
-	f.keeper.EndVolumeFloors(f.now, peer)
-	f.keeper.BeginVolumeFloors(f.now, peer) // A repeated read delays no vote.
-	f.runFor(0)
-	f.requireState(true, f.readWallClock())
 }
 
-func TestPeerThatSendsNoFurtherPageDelaysFirstVoteBriefly(t *testing.T) {
-	f := newFixture(t, 0)
-	f.beginVolumeFloors()
-	f.runFor(restartWait / 4)
-	for len(f.asked) > 0 {
-		f.answerRequest(0, 0)
+func (f *fixture) requireReadWaitEnd(expected clock.Instant) {
+	f.Helper()
+	if actual := f.keeper.GetReadWaitEnd(); actual != expected {
+		f.Fatalf("at %v: GetReadWaitEnd = %v, expected %v", f.now.Sub(0), actual.Sub(0), expected.Sub(0))
 	}
+}
+
+func TestFirstVoteWaitsForLastPageOfVolumeFloors(t *testing.T) {
+	f := newFixture(t, 0)
+	peer := f.beginVolumeFloors()
+	f.runAndAnswer(2500 * time.Millisecond)
+	f.requireState(false, 0)
+	f.keeper.EndVolumeFloors(f.now, peer)
+	f.keeper.BeginVolumeFloors(peer) // A repeated read delays no vote.
 	f.runFor(0)
 	f.requireState(true, f.readWallClock())
+	f.requireReadWaitEnd(f.now)
+}
+
+// P4.
+func TestSlowReadOfVolumeFloorsDelaysFirstVoteByAtMostTwoSeconds(t *testing.T) {
+	f := newFixture(t, 0)
+	f.beginVolumeFloors()
+	deadline := clock.Instant(0).Add(restartWait + 2*time.Second)
+	f.runAndAnswer(deadline.Sub(f.now) - time.Millisecond)
+	f.requireState(false, 0)
+	f.requireReadWaitEnd(deadline)
+	f.runAndAnswer(time.Millisecond)
+	f.requireState(true, f.readWallClock())
+	f.runAndAnswer(time.Second)
+	f.requireReadWaitEnd(deadline)
+}
+
+func TestReadThatEndsInRestartWaitDelaysNoVote(t *testing.T) {
+	f := newFixture(t, 0)
+	peer := f.beginVolumeFloors()
+	f.runFor(time.Second / 2)
+	f.keeper.EndVolumeFloors(f.now, peer)
+	f.runFor(time.Second / 2)
+	f.requireState(true, f.readWallClock())
+	f.requireReadWaitEnd(0)
 }

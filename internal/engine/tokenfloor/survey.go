@@ -32,8 +32,8 @@ type peerState struct {
 type floorRead struct {
 	// isRepeated is set once an earlier read has ended.
 	isInProgress, isRepeated bool
-	// progressAt is when the read began, or its latest page arrived.
-	progressAt clock.Instant
+	// askedAt is the time of the request whose report began the read.
+	askedAt clock.Instant
 }
 
 // survey collects the peers' reports.

@@ -39,7 +39,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 		voter := &b.node.voter
 		view := voter.engine.Inspect(now, volume.Key)
 		record = control.Record{
-			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
+			CanVote: voter.isVotingCell(volume.Cell) && voter.computeWaitLeft(now) == 0,
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
 			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount, IsWaiterListFull: view.IsWaiterListFull,
 			IsOverdue: view.IsOverdue, IsUnrenewed: view.IsUnrenewed, Generation: view.Generation.String(),

@@ -41,13 +41,13 @@ func (n *Node) readFloors(peer placement.Acceptor) error {
 	shouldRead := false
 	err = n.runOnLoop(n.ctx, func(now clock.Instant) {
 		n.voter.keeper.ObserveReport(now, peer.ID, tokenfloor.Report{HighestCounter: report.HighestCounter, WallClock: report.WallClock})
-		shouldRead = hasVolumeFloors && n.voter.keeper.BeginVolumeFloors(now, peer.ID)
+		shouldRead = hasVolumeFloors && n.voter.keeper.BeginVolumeFloors(peer.ID)
 	})
 	if err != nil || !shouldRead {
 		return err
 	}
 	observePage := func(page wire.RecoveryPage) error {
-		return n.runKeeperTask(func(now clock.Instant) { n.voter.keeper.ObserveVolumeFloors(now, peer.ID, page.IterateFloors) })
+		return n.runKeeperTask(func(clock.Instant) { n.voter.engine.RaiseVolumeFloors(page.IterateFloors) })
 	}
 	if report.HasVolumeFloors {
 		err = visitFloorPages(func(request wire.RecoveryRequest) (wire.RecoveryPage, error) { return n.readFloorPage(peer, request) }, observePage)
@@ -132,4 +132,18 @@ func (b backend) collectVolumeFloors(ctx context.Context) (map[placement.VolumeK
 			maps.Insert(floors, page.IterateFloors)
 			return nil
 		})
+}
+
+// computeWaitLeft returns the rest of the restart wait, and of the wait for volume floors that can follow it.
+func (v *voter) computeWaitLeft(now clock.Instant) time.Duration {
+	return max(v.engine.GetStatus(now).RestartWaitLeft, v.keeper.GetReadWaitEnd().Sub(now))
+}
+
+// computeRefillLeft includes computeWaitLeft, because holders can renew only after that.
+func (v *voter) computeRefillLeft(now clock.Instant) time.Duration {
+	refilledAt := v.refilledAt
+	if readWaitEnd := v.keeper.GetReadWaitEnd(); readWaitEnd != 0 {
+		refilledAt = max(refilledAt, readWaitEnd.Add(v.clusterMap.Timing.RenewInterval+refillSlack))
+	}
+	return max(v.computeWaitLeft(now), refilledAt.Sub(now))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -61,5 +62,34 @@ func TestVolumeFloorsTravelInPagesBeforeFirstVote(t *testing.T) {
 	})
 	if status := getStatus(t, reader); status.RestartWaitLeft == 0 {
 		t.Errorf("the reader is %s, expected it in its restart wait", status.Describe())
+	}
+}
+
+func TestStatusShowsWaitForVolumeFloors(t *testing.T) {
+	c := startActiveCluster(t)
+	for _, node := range c.nodes {
+		waitForEnrolment(t, node, startedVersion)
+	}
+	source, reader := c.nodes[0], c.nodes[1]
+	timing := c.first.Timing
+	requireNoError(t, reader.runOnLoop(t.Context(), func(now clock.Instant) {
+		advanceTo := func(uptime time.Duration) {
+			step := max(0, reader.voter.startedAt.Add(uptime).Sub(now))
+			c.clock.advance(step)
+			now = now.Add(step)
+			reader.voter.Advance(now)
+		}
+		advanceTo(restartWait * 3 / 4)
+		reader.voter.keeper.BeginVolumeFloors(source.id) // This read never ends.
+		advanceTo(restartWait + timing.LeaseDuration/20)
+	}))
+	for range 2 {
+		status := getStatus(t, reader)
+		waitLeft := restartWait + timing.LeaseDuration/5 - status.Uptime
+		refillLeft := waitLeft + timing.RenewInterval + refillSlack
+		if status.RestartWaitLeft != max(0, waitLeft) || status.RefillLeft != max(0, refillLeft) {
+			t.Fatalf("RestartWaitLeft = %v and RefillLeft = %v, expected %v and %v", status.RestartWaitLeft, status.RefillLeft, waitLeft, refillLeft)
+		}
+		c.clock.advance(status.RestartWaitLeft)
 	}
 }

@@ -39,7 +39,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		uptime, drained = now.Sub(n.voter.startedAt), n.maps.limitDrained(n.voter.drain.GetDrained(now))
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
-			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+			engine.RestartWaitLeft, refillLeft = n.voter.computeWaitLeft(now), n.voter.computeRefillLeft(now)
 			chain, votingCellCount = n.voter.getChainStatus(engine), len(n.voter.votingCells)
 		}
 	})

@@ -9,6 +9,6 @@
   begins after the first vote, so a token could fall. A reader of release `d0ca6e42` still gets all floors in the report, which is assembled page
   by page. The report of such a peer is inserted page by page.
 - **Test:** `internal/node/acceptornode/floor_test.go`, and `TestFirstVoteWaitsForLastPageOfVolumeFloors`.
-- **Cost:** With very many floors the first vote is later than the end of the restart wait. A peer that stops amid its pages delays it by a quarter
-  of the restart wait. `GET /v1/floor` has a new parameter and a new field.
+- **Cost:** With very many floors the first vote is later than the end of the restart wait. That wait had no total limit, which caused
+  [bug 886](bug-886-slow-peer-delays-first-vote.md). `GET /v1/floor` has a new parameter and a new field.
 - **Limits:** An acceptor of release `d0ca6e42` still stalls itself. A joint cell still repeats the read, and a deletion frees no floor.
