@@ -81,3 +81,23 @@ func TestMassSilenceAfterRestartsIsNotReported(t *testing.T) {
 	newFixture(t).requireUnreportedSilence(10, 10, 1)
 	newFixture(t).requireUnreportedSilence(2, 10, minCrashLoopCount)
 }
+
+func TestStartAmidMassSilenceReplacesOnlyOneProcess(t *testing.T) {
+	const processCount = 10
+	f := newFixture(t)
+	sendBeacon := func(index int) {
+		f.sendAs(wire.Identity{Sender: makeOwner(index), Name: "shared"}, f.keys, wire.Header{SentAt: f.now},
+			wire.Entry{Kind: wire.KindBeacon, Duration: failoverTimeout, Value: uint64(index)})
+	}
+	for range 10 {
+		for index := range processCount {
+			sendBeacon(index)
+		}
+		f.runFor(beaconInterval)
+	}
+	for range 30 {
+		sendBeacon(processCount)
+		f.runFor(beaconInterval)
+	}
+	f.requireLapseCount(0)
+}

@@ -154,8 +154,10 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 	if o.server = m.servers[o.name]; o.server == nil {
 		o.server = &server{}
 		m.servers[o.name] = o.server
+	} else {
+		o.server.markPredecessor(now, m.owners)
 	}
-	o.server.startedAt, o.server.newestOwner = now, o.id
+	o.server.newestOwner = o.id
 	o.server.ownerCount++
 	m.nextSlotIndex = (m.nextSlotIndex + 1) % maxSlotCount
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o

@@ -20,8 +20,6 @@ const (
 
 // server is what the owners with one name share. They may follow each other, or run side by side.
 type server struct {
-	// startedAt is the arrival of the first beacon of newestOwner.
-	startedAt   clock.Instant
 	newestOwner paxoslease.Owner
 	ownerCount  int
 }
@@ -34,6 +32,8 @@ type owner struct {
 	state    ownerState
 	// server is shared by the owners with the same name.
 	server *server
+	// replacedAt is the arrival of the first beacon of the owner that may have replaced it, or 0.
+	replacedAt clock.Instant
 	// slotIndex, modulo the number of slots, selects the slot of its beacons.
 	slotIndex int
 	// sentAt, on the owner's clock, and receivedAt describe its newest datagram.
@@ -125,10 +125,25 @@ func (o *owner) isOverdue(now clock.Instant) bool {
 	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay)
 }
 
-// isReplaced reports whether o is overdue, and has been silent since before another process of its server started. Its
+// isReplaced reports whether o is overdue, and has been silent since before its successor started. Its
 // silence is then no sign of a fault of the network or of this monitor (F9).
 func (o *owner) isReplaced(now clock.Instant) bool {
-	return o.isOverdue(now) && o.receivedAt < o.server.startedAt
+	return o.isOverdue(now) && o.receivedAt < o.replacedAt
+}
+
+// markPredecessor assumes that a process of s that starts now replaces the one that has been silent longest. It replaces
+// no more than one, or a start would hide the mass silence of processes that share a name (F9).
+func (s *server) markPredecessor(now clock.Instant, owners []*owner) {
+	var predecessor *owner
+	for _, o := range owners {
+		isCandidate := o.server == s && !o.isDeregistered() && o.replacedAt <= o.receivedAt
+		if isCandidate && (predecessor == nil || o.receivedAt < predecessor.receivedAt) {
+			predecessor = o
+		}
+	}
+	if predecessor != nil {
+		predecessor.replacedAt = now
+	}
 }
 
 // isHeldDown is the sign of an overload (F13).
