@@ -8,3 +8,5 @@
 - **Fix:** A start replaces only the process that has been silent longest (`server.markPredecessor`).
 - **Test:** `TestStartAmidMassSilenceReplacesOnlyOneProcess`.
 - **Cost:** The registration of a known name scans the monitor's owners once.
+- **Limits:** On a loaded machine the script still ended 40 to 60 terms in 6 of 13 runs, and with release `d0ca6e42` 40 to 50 in 5 of 12. That was
+  not traced. It fits a monitor with so few owners that F9 sees no common cause.
