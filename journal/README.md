@@ -153,8 +153,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [907](bugs/open/bug-907-failed-write-to-hole.md)
 - **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
   [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
-  [885](bugs/open/bug-885-hold-down-outlasts-load.md),
-  [890](bugs/open/bug-890-crash-loops-change-monitors.md)
+  [885](bugs/open/bug-885-hold-down-outlasts-load.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -422,7 +421,9 @@ the history of expirations.
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
   [726](bugs/fixed/bug-726-deletions-stall-handovers.md), [727](bugs/fixed/bug-727-crashed-waiters-freeze-volume.md),
   [728](bugs/fixed/bug-728-connection-limit-costs-leases.md), [729](bugs/fixed/bug-729-restarted-client-is-refused.md),
-  [730](bugs/fixed/bug-730-slow-and-hung-disks.md)
+  [730](bugs/fixed/bug-730-slow-and-hung-disks.md),
+  [886](bugs/fixed/bug-886-slow-peer-delays-first-vote.md), [887](bugs/fixed/bug-887-crashed-waiters-delay-takeover.md),
+  [888](bugs/fixed/bug-888-crash-loops-change-monitors.md), [889](bugs/fixed/bug-889-start-hides-mass-silence.md)
 - **A call or a command did not end, could not be repeated, or kept an old setting:**
   [762](bugs/fixed/bug-762-interrupted-creation.md), [764](bugs/fixed/bug-764-outdated-rank.md),
   [770](bugs/fixed/bug-770-request-recipe-hangs.md), [771](bugs/fixed/bug-771-release-exited-never-returns.md),

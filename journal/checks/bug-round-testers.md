@@ -22,7 +22,7 @@ on saturated CPUs, and judged nothing about the store, the inventory or the comm
 | Clients, fast failover and key commands | In 741 | In 860 and 864 | Five histories with 39,979 terms. Of 6,000 random schedules, the same four failed as in the release. |
 | The inventory and alerts | 920, 921, 922, 924, 926 | 923, 925 | Three rounds of maintenance raised no critical alert. |
 | The agent and deletions | In 726 and 728 | | 183,387 terms without an overlap |
-| The acceptor's limits | 886 | 887, 890 | 8,000 random schedules on both builds. No token of 20,000 fell in an upgrade or a downgrade. |
+| The acceptor's limits | 886, 889 | 887, 888 | 8,000 random schedules on both builds. No token of 20,000 fell in an upgrade or a downgrade. |
 | Fixes 910, 911 and 913 | | In 911 | Eight rollbacks with a blocked download had no overlap. Three rolling upgrades lost no lease. |
 | Fixes 920 to 926 | In 726 and 923 | | 100 scrapes of about 50 acceptors took at most 0.04 s, and 2.01 s with half of them unreachable. |
 | Fixes 900 to 905 | In 900 and 906 | In 905 | Seven upgrades with 41,008 writes, and 34 power losses with 56,841, lost none. |
@@ -40,6 +40,7 @@ They also read each changed test. These were less strict, and were repaired: `re
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
 - `volume move` printed "does not fetch new maps" for current agents.
 - The Kubernetes controller cannot find the cluster after all its seed acceptors are retired. The controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
+- Forty processes with one name that paused for 0.8 s lost 40 to 60 of 400 terms in about half the runs on a loaded host, as in the release.
 - With 300 waiters that had just crashed, one release took 3.0 s.
 - In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
 

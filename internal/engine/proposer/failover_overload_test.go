@@ -107,8 +107,9 @@ func (p *failoverPair) checkFailoverDuringCrashLoops(loopCount int) error {
 
 func TestCrashLoopsThatChangeMonitorsDelayNoFailover(t *testing.T) {
 	t.Parallel()
-	if err := newSteadyPair(t, enableFailover).checkFailoverDuringCrashLoops(2); err != nil {
-		t.Errorf("control with two crash loops: %v", err)
+	for _, loopCount := range []int{2, 6} {
+		if err := newSteadyPair(t, enableFailover).checkFailoverDuringCrashLoops(loopCount); err != nil {
+			t.Errorf("with %d crash loops: %v", loopCount, err)
+		}
 	}
-	testenv.ExpectFailure(t, 890, newSteadyPair(t, enableFailover).checkFailoverDuringCrashLoops(6))
 }

@@ -8,6 +8,6 @@
   still reported. Counting only the newest process of a name would be wrong, because processes that run side by side may share one.
 - **Test:** `TestCrashLoopsDelayNoReportOfAnotherServer`, and `TestMassSilenceOfProcessesThatShareNamesIsNotReported` for the opposite mistake.
 - **Cost:** One map entry per server name.
-- **Limits:** A crash loop whose processes each have a new name still counts as many servers. Three or more crash loops are
-  [bug 890](../open/bug-890-crash-loops-change-monitors.md). The effect of a burst of load is
+- **Limits:** A crash loop whose processes each have a new name still counts as many servers. Three or more crash loops were
+  [bug 888](bug-888-crash-loops-change-monitors.md). The effect of a burst of load is
   [bug 885](../open/bug-885-hold-down-outlasts-load.md).

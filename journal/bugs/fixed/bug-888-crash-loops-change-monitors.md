@@ -7,6 +7,7 @@
 - **Fix:** The newest process of a name is no symptom either while it is overdue, if the monitor knows two replaced ones (`symptoms.update`).
   One would also match a fleet that has just restarted. Selecting the monitor by name would need new clients, and would put all processes
   that share a name on one monitor.
-- **Test:** `TestCrashLoopsThatChangeMonitorsDelayNoReport`, and `TestMassSilenceAfterRestartsIsNotReported` for the opposite mistake.
+- **Test:** `TestCrashLoopsThatChangeMonitorsDelayNoReport` and `TestCrashLoopsThatChangeMonitorsDelayNoFailover`, and
+  `TestMassSilenceAfterRestartsIsNotReported` for the opposite mistake.
 - **Cost:** One map entry per name with a replaced process.
 - **Limits:** A loop counts as one silent server while its monitor has seen fewer than three of its processes within 11 s.
