@@ -508,13 +508,13 @@ func (s *testServer) requireStale() {
 	})
 }
 
-// runUntilStale lets s compete, and calls check repeatedly. A copied directory is stale before it has competed, so it gets a PeerTimeout.
+// runUntilStale lets s compete, and calls check repeatedly. A copied directory is stale before it has competed, so it gets time for a grant.
 func (s *testServer) runUntilStale(check func()) {
 	s.t.Helper()
 	s.startRun()
 	earliestEnd, wasStale := time.Now(), false
 	if s.getCopy().state.getSnapshot().isCopied() {
-		earliestEnd = earliestEnd.Add(s.hostConfig.PeerTimeout)
+		earliestEnd = earliestEnd.Add(2 * s.getCopy().host.config.Client.LeaseDuration())
 	}
 	s.waitUntil(s.name+" is stale", func() bool {
 		wasStale = wasStale || s.getCopy().GetStatus().Role == RoleStale
