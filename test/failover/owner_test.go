@@ -300,6 +300,27 @@ func TestDelayedMoveResumesNoTerm(t *testing.T) {
 	})
 }
 
+// A new record would keep the next term from those members, and could not resume the suspended one.
+func TestSuspendedMoveCreatesNoRecord(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.standby.Stop()
+		moves := p.blockNextMove()
+		p.holder.Host().Pause(false)
+		p.RunFor(600 * time.Millisecond)
+		moves.Remove()
+		requests := p.Capture(from(p.holder), testbed.MatchEntry(func(entry wire.Entry) bool {
+			return entry.Key == volume.Key && entry.Kind == wire.KindRenew
+		}))
+		acceptances := p.Capture(to(p.holder), withKind(wire.KindAccept))
+		p.holder.Host().Resume()
+		p.RunFor(time.Second)
+		if len(requests.Packets) == 0 || len(acceptances.Packets) > 0 {
+			p.t.Errorf("%d replies to %d requests have accepted the suspended term, expected requests and no acceptance", len(acceptances.Packets), len(requests.Packets))
+		}
+	})
+}
+
 // The standby's majority is the monitor and two members that never had the holder's record, and so expire none early.
 func TestMoveToFurtherMembersResumesNoTerm(t *testing.T) {
 	runOnPairs(t, func(p *pair) {

@@ -523,11 +523,42 @@ func TestMovingTermSurvivesUnreportedLapse(t *testing.T) {
 	loss.Remove()
 	holder.Host().Resume()
 	b.RunFor(time.Second)
-	var err error
-	if !held.IsHeld() {
-		err = errors.New("the holder has lost its lease")
+	if !held.IsValid(holder.Host().Now()) {
+		t.Error("the holder has lost its lease")
 	}
-	testenv.ExpectFailure(t, 543, err)
+}
+
+// checkLapseAtBareMajority fails if a term that only three members have accepted ends when one of them and the holder stall together.
+func checkLapseAtBareMajority(t *testing.T, configure ...func(*clientengine.Config)) error {
+	t.Helper()
+	b := testbed.New(t, 5, placement.Timing{})
+	b.StripKind(wire.KindLapse)
+	holder := b.AddServer("holder", configure...)
+	isTermRequest := testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPropose || entry.Kind == wire.KindRenew })
+	losses := []*testbed.Rule{b.Block(testbed.MatchTo(b.Acceptors[0]), isTermRequest), b.Block(testbed.MatchTo(b.Acceptors[1]), isTermRequest)}
+	held := holder.Hold(testbed.MakeVolume(1))
+	b.RunFor(time.Second)
+	b.Acceptors[2].Host().Pause(false)
+	holder.Host().Pause(false)
+	b.RunFor(600 * time.Millisecond)
+	for _, loss := range losses {
+		loss.Remove()
+	}
+	holder.Host().Resume()
+	b.RunFor(3 * time.Second)
+	b.Acceptors[2].Host().Resume()
+	if b.RunFor(time.Second); !held.IsHeld() {
+		return errors.New("the holder has lost its lease")
+	}
+	return nil
+}
+
+func TestTermAtBareMajoritySurvivesUnreportedLapse(t *testing.T) {
+	t.Parallel()
+	if err := checkLapseAtBareMajority(t); err != nil {
+		t.Errorf("control with plain leases: %v", err)
+	}
+	testenv.ExpectFailure(t, 543, checkLapseAtBareMajority(t, enableFailover))
 }
 
 // A saturated scheduler delays the idle standby by 30 ms at a time, and starves the busy holder.

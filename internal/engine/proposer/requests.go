@@ -52,18 +52,23 @@ func (v *volume) hasRequestFor(now clock.Instant, queueState state) bool {
 	if queueState == stateWaiting {
 		return v.state == stateWaiting
 	}
-	if v.state == stateHolding && now >= v.claim.Deadline() && now < v.claim.Expiry() { // F7: a suspended term's generation may be outdated.
-		return false
-	}
 	if !v.ballot.IsGrouped() {
 		return v.ballot.GetUndetachedMembers() != 0
 	}
 	return !v.ballot.IsExhausted(now)
 }
 
+func (v *volume) isSuspended(now clock.Instant) bool {
+	return v.state == stateHolding && now >= v.claim.Deadline() && now < v.claim.Expiry()
+}
+
 func (r *requester) appendRequest(now clock.Instant, v *volume, receiver *session.Session, batch *wire.Batch) {
 	member := v.cell.FindMember(receiver)
 	if member < 0 || v.answered.Has(member) || !receiver.IsEstablished() {
+		return
+	}
+	isSuspended := v.isSuspended(now)
+	if isSuspended && !v.ballot.HasFormerSupport(now, member) { // F7: a suspended term only completes its move.
 		return
 	}
 	if v.tombstones != nil && v.needsReserves && !v.promised.Has(member) {
@@ -83,7 +88,11 @@ func (r *requester) appendRequest(now clock.Instant, v *volume, receiver *sessio
 		request.Flags = wire.FlagBlocked.If(now < v.blockedUntil)
 	}
 	request.Counter = v.counter
-	v.stateGeneration(&request)
+	if isSuspended { // F7: another term may have followed, so its generation may be outdated.
+		request.Flags = wire.FlagIfLive
+	} else {
+		v.stateGeneration(&request)
+	}
 	batch.Append(&request)
 }
 

@@ -46,8 +46,12 @@ func (b *Ballot) captureSupport() formerSupport {
 // mayAttach reports whether member's acceptance with flags counts for b. After the start of a suspension, it may be
 // for a new record that follows another owner's term, unless the member has had the record throughout (F7).
 func (b *Ballot) mayAttach(now clock.Instant, member int, flags wire.Flags) bool {
-	isSupporter := b.formerSupport != nil && now < b.formerSupport.until[member]
-	return !b.isSuspended || (isSupporter && flags.Has(wire.FlagUninterrupted))
+	return !b.isSuspended || (b.HasFormerSupport(now, member) && flags.Has(wire.FlagUninterrupted))
+}
+
+// HasFormerSupport reports whether member still keeps the record of b for a group that b has left, unless a report expires it.
+func (b *Ballot) HasFormerSupport(now clock.Instant, member int) bool {
+	return b.formerSupport != nil && now < b.formerSupport.until[member]
 }
 
 func (g *Group) attach(b *Ballot, member int) {

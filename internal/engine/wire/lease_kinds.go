@@ -54,6 +54,7 @@ const (
 	FlagLastHolder Flags = 8  // KindPrepare: the sender's term with the token Value has ended, and may be the last one (S3)
 	FlagSoleCopy   Flags = 32 // KindPrepare: the sender's replica has the sole-copy flag (S3, G4)
 	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
+	FlagIfLive     Flags = 64 // KindRenew: the term is suspended, so only move its live record, and create none (F7)
 	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
 	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed. The previous release also sends the flag 4
 	FlagContested  Flags = 1  // KindPromise: another live waiter exists besides the last holder (S7)
