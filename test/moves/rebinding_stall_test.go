@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// rebindingStall is the iteration in which acceptors that share CPUs rebind 131,072 volumes. The testbed charges no CPU time.
+// rebindingStall exceeds failoverTimeout, so the holder has a lapse while its term moves.
 const rebindingStall = 600 * time.Millisecond
 
 // checkStallAtRebinding stalls all acceptors as they adopt the first rebinding, and fails if that ends the moved volume's term.
@@ -49,5 +48,7 @@ func TestTermSurvivesStallOfLargeRebinding(t *testing.T) {
 	if err := checkStallAtRebinding(t, failoverTimeout, 0); err != nil {
 		t.Errorf("control without a stall: %v", err)
 	}
-	testenv.ExpectFailure(t, 723, checkStallAtRebinding(t, failoverTimeout, rebindingStall))
+	if err := checkStallAtRebinding(t, failoverTimeout, rebindingStall); err != nil {
+		t.Error(err)
+	}
 }

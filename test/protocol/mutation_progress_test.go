@@ -99,7 +99,7 @@ func TestRemovingBatchingRuleFailsTrace(t *testing.T) {
 		detectByTrace("R12 reserves accept", "TestReserveReplacesActiveMemberThatDoesNotAccept", timeout,
 			replace("engine/proposer/transitions", "p.requester.useReserves(v)", "")),
 		detectByTrace("R12 active members change", "TestSilentMemberLeavesActiveMajority", timeout,
-			replace("engine/session/table", "t.config.OnActiveChanged(changes)", "")),
+			replace("engine/session/table", "t.config.OnActiveChanged(now, changes)", "")),
 		detectByTrace("R6 group release", "TestGroupReleaseHandsOverDrainedTerms", timeout,
 			replace("engine/session/renewer", "r.releases.begin(now, g)", "_ = now")),
 		detectByTrace("R6 group release spares held terms", "TestGroupReleaseSparesTermsThatHaveNotEnded", overlap,

@@ -94,7 +94,7 @@ func (e *Engine) mayFreeGeneration(now clock.Instant, stored storedGeneration) b
 
 // freeGeneration has the effect of a restart on the generation of key, which must satisfy mayFreeGeneration.
 func (e *Engine) freeGeneration(key placement.VolumeKey) {
-	cell := e.generations.byKey.get(key).cell
+	cell := e.loadGeneration(key).cell
 	if pass := e.recovery.findPass(wire.CellEpoch{Cell: cell, Epoch: e.voter.getCell(cell).epoch}); pass != nil {
 		delete(pass.tallies, key)
 	}
@@ -131,7 +131,7 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 	if !request.Generation.IsSet {
 		return
 	}
-	stored, knowledge := e.generations.byKey.get(request.Key), e.generations.cells[request.Cell]
+	stored, knowledge := e.loadGeneration(request.Key), e.generations.cells[request.Cell]
 	if stored.ObserveAcceptance(request.Generation, knowledge, request.Kind == wire.KindRenew) {
 		stored.cell = request.Cell
 		e.saveGeneration(now, request.Key, stored)

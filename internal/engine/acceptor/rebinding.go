@@ -1,32 +1,77 @@
 package acceptor
 
-import "github.com/jinhae-cloud/volease/internal/membership/placement"
+import (
+	"slices"
 
-// adoptCells applies the new configurations of next to the generations (G2), and gives the generations and the waiters of
-// rebound volumes to their new cells (V5). Records belong to volumes, and need no change.
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// maxRebindingsPerIteration takes a few milliseconds.
+const maxRebindingsPerIteration = 1024
+
+// mapChange is a step between two maps whose rebindings are being applied. It holds all that their results depend on, so each
+// has the same result at any later time. Records belong to volumes, and need no change.
+type mapChange struct {
+	previous, next *placement.Map
+	// previousCells is generationTable.cells under previous.
+	previousCells []paxoslease.CellKnowledge
+	rebindings    []placement.Rebinding
+	// isApplied is indexed like rebindings, and is true below nextIndex.
+	isApplied []bool
+	nextIndex int
+}
+
+// adoptCells applies the new configurations of next to the generations (G2), and begins to give the generations and the
+// waiters of rebound volumes to their new cells (V5).
 func (e *Engine) adoptCells(next *placement.Map) {
-	t, previous := &e.generations, e.generations.clusterMap
-	if previous == nil {
-		t.configure(e.config.ID, next)
-		return
-	}
-	rebindings := placement.ListRebindings(previous, next)
-	generations, isKnown := make([]storedGeneration, len(rebindings)), make([]bool, len(rebindings))
-	for index, rebinding := range rebindings {
-		e.rebindWaiters(rebinding)
-		if stored := t.byKey.get(rebinding.Key); stored.Highest.IsSet {
-			generations[index] = stored
-			isKnown[index] = stored.GetKnown(t.cells[stored.cell]).IsSet && isConsecutive(previous, next, rebinding)
-			t.set(rebinding.Key, storedGeneration{}) // It leaves the digests while they are those of previous.
+	t := &e.generations
+	if t.clusterMap != nil && t.clusterMap != next {
+		if rebindings := placement.ListRebindings(t.clusterMap, next); len(rebindings) > 0 {
+			e.mapChanges = append(e.mapChanges, &mapChange{
+				previous: t.clusterMap, next: next, previousCells: slices.Clone(t.cells), rebindings: rebindings, isApplied: make([]bool, len(rebindings)),
+			})
 		}
 	}
 	t.configure(e.config.ID, next)
-	for index, rebinding := range rebindings {
-		if stored := generations[index]; stored.Highest.IsSet {
-			stored.cell = rebinding.To
-			stored.Rebind(t.cells[rebinding.To], isKnown[index])
-			t.set(rebinding.Key, stored)
+	e.advanceRebindings()
+}
+
+// isRebinding reports whether a generation or a waiter may still name its previous cell.
+func (e *Engine) isRebinding() bool { return len(e.mapChanges) > 0 }
+
+func (e *Engine) advanceRebindings() {
+	for count := 0; count < maxRebindingsPerIteration && e.isRebinding(); count++ {
+		change := e.mapChanges[0]
+		e.applyRebinding(change, change.nextIndex)
+		if change.nextIndex++; change.nextIndex == len(change.rebindings) {
+			e.mapChanges = slices.Delete(e.mapChanges, 0, 1)
 		}
+	}
+}
+
+// loadGeneration returns the generation of key in its current cell. It must precede each change of that generation.
+func (e *Engine) loadGeneration(key placement.VolumeKey) storedGeneration {
+	for _, change := range e.mapChanges {
+		if index, found := placement.SearchRebindings(change.rebindings, key); found {
+			e.applyRebinding(change, index)
+		}
+	}
+	return e.generations.byKey.get(key)
+}
+
+func (e *Engine) applyRebinding(change *mapChange, index int) {
+	if change.isApplied[index] {
+		return
+	}
+	change.isApplied[index] = true
+	previous, next, rebinding := change.previous, change.next, change.rebindings[index]
+	e.rebindWaiters(rebinding)
+	if stored := e.generations.byKey.get(rebinding.Key); stored.Highest.IsSet {
+		isKnown := stored.GetKnown(change.previousCells[stored.cell]).IsSet && isConsecutive(previous, next, rebinding)
+		stored.cell = rebinding.To
+		stored.Rebind(next.Cells[rebinding.To].Epoch, isKnown)
+		e.generations.set(rebinding.Key, stored)
 	}
 }
 

@@ -19,6 +19,9 @@ func (e *Engine) ReadRecoveryPage(request wire.RecoveryRequest) wire.RecoveryPag
 		if int(requested.Cell) >= len(generations.cells) || requested.Epoch != generations.cells[requested.Cell].Epoch {
 			continue
 		}
+		if e.isRebinding() { // V5: a generation would be listed under its previous cell. The reader asks again.
+			continue
+		}
 		page.Cells = append(page.Cells, requested)
 		if request.Digests[index] != generations.cells[requested.Cell].KnownDigest && generations.byKey.countEntries() > 0 {
 			isDifferent[requested.Cell] = true
@@ -64,7 +67,7 @@ func (e *Engine) ObserveRecoveryPage(now clock.Instant, peer placement.MemberID,
 		if pass == nil || !entry.Generation.IsSet {
 			continue
 		}
-		if stored := e.generations.byKey.get(entry.Key); stored.NeedsRecovery(e.generations.cells[entry.Cell]) {
+		if stored := e.loadGeneration(entry.Key); stored.NeedsRecovery(e.generations.cells[entry.Cell]) {
 			// G6: the tokens of generations rise only if a member that knows one has its sources' floors.
 			e.store.raiseFloor(page.HighestCounter)
 			e.store.raiseFloor(min(entry.Floor, e.store.highestCounter))

@@ -66,11 +66,11 @@ func (r *GenerationRecord) ObserveAcceptance(generation Generation, cell CellKno
 	return true
 }
 
-// Rebind moves r to cell, which has just got the volume. Highest stays, but is known there only if isKnown (V5).
-func (r *GenerationRecord) Rebind(cell CellKnowledge, isKnown bool) {
+// Rebind moves r to a cell that has got the volume in epoch. Highest stays, but is known there only if isKnown (V5).
+func (r *GenerationRecord) Rebind(epoch uint64, isKnown bool) {
 	r.Provenance = UnknownProvenance
 	if isKnown {
-		r.Provenance = encodeRenewal(cell.Epoch)
+		r.Provenance = encodeRenewal(epoch)
 	}
 }
 

@@ -43,6 +43,7 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 		if v == nil {
 			continue
 		}
+		p.passes.updateVolume(now, v)
 		if member := v.cell.FindMember(sender); member >= 0 {
 			p.handleAnswer(now, answer{&message.Entry, v, member, &message.Header})
 		}

@@ -136,7 +136,7 @@ func (p *Proposer) findOrAddVolume(ref placement.VolumeRef) *volume {
 		return nil
 	}
 	c := p.findOrAddCell(p.sessions.Map().FindCell(ref))
-	v := &volume{key: ref.Key, cell: c}
+	v := &volume{key: ref.Key, cell: c, passNumber: p.passes.lastNumber}
 	v.ballot.Handle = p.volumes.Add(v)
 	v.timer.Value = v.getHandle()
 	p.sessions.AddUses(c.Cell, 1)

@@ -3,22 +3,17 @@ package proposer
 import "github.com/jinhae-cloud/volease/internal/node/clock"
 
 // BeginClose ends every ungranted or later claim with EndStopped, so that none wins a lease that Stop would leave to expire.
+// It has done so once HasUnfinishedPass is false.
 func (p *Proposer) BeginClose(now clock.Instant) {
 	p.isClosing = true
-	var ungranted []*volume
-	for v := range p.volumes.All {
+	p.beginPass(now, func(now clock.Instant, v *volume) {
 		for v.claim != nil && v.claim.next != nil {
 			p.removeClaim(now, v.claim.next, EndStopped)
 		}
 		if v.claim != nil && v.state != stateHolding {
-			ungranted = append(ungranted, v)
-		}
-	}
-	for _, v := range ungranted { // failClaim can remove v from p.volumes.
-		if v.claim != nil {
 			p.failClaim(now, v, EndStopped)
 		}
-	}
+	})
 }
 
 // CountPendingReleases returns the number of volumes whose release lacks a majority. It excludes withdrawals of standbys.

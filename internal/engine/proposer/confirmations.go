@@ -41,7 +41,7 @@ type confirmer struct {
 	// sendQueue carries the confirmations, and voteQueue the KindCheckVote entries.
 	sendQueue, voteQueue *channel.SendQueue
 	// pingedCells holds the cells that have pings.
-	pingedCells []*cell
+	pingedCells []placement.CellID
 }
 
 // findCandidate returns the volume of asked if that would propose as soon as it is free, and otherwise nil.
@@ -95,7 +95,7 @@ func (c *confirmer) handlePing(now clock.Instant, sender *session.Session, entry
 		return
 	}
 	if len(v.cell.pings) == 0 {
-		c.pingedCells = append(c.pingedCells, v.cell)
+		c.pingedCells = append(c.pingedCells, v.cell.ID)
 	}
 	v.cell.pings = append(v.cell.pings, asked)
 }
@@ -134,7 +134,8 @@ func (c *confirmer) requestAnswers(now clock.Instant, pinged *cell) clock.Instan
 // advance answers the pings of the cells in which a majority would vote. It returns when it must be called again.
 func (c *confirmer) advance(now clock.Instant) clock.Instant {
 	next := clock.Never
-	c.pingedCells = slices.DeleteFunc(c.pingedCells, func(pinged *cell) bool {
+	c.pingedCells = slices.DeleteFunc(c.pingedCells, func(id placement.CellID) bool {
+		pinged := c.cells[id]
 		for ; len(pinged.pings) > 0; pinged.pings = pinged.pings[1:] {
 			asked := pinged.pings[0]
 			if now.Sub(asked.receivedAt) > timing.MaxBacklogWait {

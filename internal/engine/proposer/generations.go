@@ -184,6 +184,9 @@ func (p *Proposer) grantIfEligible(now clock.Instant, v *volume) {
 
 // ObservePeerGeneration handles the other replica's answer to question (G4).
 func (p *Proposer) ObservePeerGeneration(now clock.Instant, claim *Claim, question PeerQuestion, generation paxoslease.Generation) {
+	if claim.volume != nil {
+		p.passes.updateVolume(now, claim.volume)
+	}
 	v := claim.volume
 	if v == nil || v.state != stateProposing || v.counter != question.Counter {
 		return

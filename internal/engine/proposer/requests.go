@@ -55,7 +55,7 @@ func (v *volume) hasRequestFor(now clock.Instant, queueState state) bool {
 	if !v.ballot.IsGrouped() {
 		return v.ballot.GetUndetachedMembers() != 0
 	}
-	return !v.ballot.IsExhausted(now)
+	return !v.ballot.IsExhausted(now) && !v.ballot.IsOverdue(now)
 }
 
 func (v *volume) isSuspended(now clock.Instant) bool {

@@ -38,8 +38,9 @@ type standbyCheck struct {
 	isBroadcast bool
 	// fallback is a standby that has confirmed before the first one, or 0. It is selected at the next timer.
 	fallback wire.NodeID
-	// deniedBy holds the members that know no such standby.
+	// deniedBy holds the members of cell that know no such standby.
 	deniedBy paxoslease.MemberSet
+	cell     *cell
 	// sentAt is 0 while the first request is queued.
 	startedAt, sentAt clock.Instant
 	timer             timer.Timer[*standbyCheck]
@@ -96,7 +97,7 @@ func (s *standbyChecker) begin(now clock.Instant, c *standbyCheck) {
 	s.lastNonce++
 	c.nonce = s.lastNonce
 	c.handle = s.checks.Add(c)
-	c.startedAt = now
+	c.startedAt, c.cell = now, c.volume.cell
 	c.timer.Value = c
 	s.sendRequests(c)
 	s.timers.Set(&c.timer, c.volume.cell.computeReviewTime(now))
@@ -112,13 +113,17 @@ func (s *standbyChecker) sendRequests(c *standbyCheck) {
 	cell.Mark(s.sendQueue, members, c.handle)
 }
 
-// adoptConfigurations repeats the running checks of the changed cells, whose members have new indexes. The timeouts stay.
-func (s *standbyChecker) adoptConfigurations(changed map[*session.Cell]bool) {
-	for _, c := range s.checks.Values {
-		if c != nil && changed[c.volume.cell.Cell] {
-			c.deniedBy = 0
-			s.sendRequests(c)
-		}
+func (s *standbyChecker) adoptConfigurations() {
+	for c := range s.checks.All {
+		s.adoptConfiguration(c)
+	}
+}
+
+// adoptConfiguration repeats c if its cell has changed, whose members have new indexes. The timeout stays.
+func (s *standbyChecker) adoptConfiguration(c *standbyCheck) {
+	if c.cell != c.volume.cell {
+		c.cell, c.deniedBy = c.volume.cell, 0
+		s.sendRequests(c)
 	}
 }
 
@@ -153,6 +158,7 @@ func (s *standbyChecker) handleAnswer(now clock.Instant, sender *session.Session
 	if c == nil || c.nonce != entry.Counter {
 		return
 	}
+	s.adoptConfiguration(c)
 	switch {
 	case entry.Kind == wire.KindStandby && entry.Flags.Has(wire.FlagFallback):
 		c.fallback = cmp.Or(c.fallback, wire.NodeID(entry.Value))

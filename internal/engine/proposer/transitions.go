@@ -165,6 +165,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	}
 	p.heldCount--
 	p.becomeIdle(v)
+	p.stoppedTerms.updateVolume(v)
 	p.config.OnTermEnded(now, v.key)
 	p.removeClaim(now, claim, reason)
 	claim.Replica.finishPublication(now, ErrNotHeld)
@@ -190,6 +191,7 @@ func (p *Proposer) checkTerm(now clock.Instant, v *volume) {
 		p.timers.Stop(&v.timer)
 		p.renewer.RestartRenewal(now, &v.ballot, v.cell.Cell)
 	}
+	p.stoppedTerms.updateVolume(v)
 }
 
 // reevaluateKeepAlive stops or resumes all renewals and candidacies, as the server's keep-alive requires. It
@@ -200,14 +202,14 @@ func (p *Proposer) reevaluateKeepAlive(now clock.Instant) clock.Instant {
 	}
 	if hasLapsed := p.keepAlive.hasLapsed(now, p.config.KeepAliveTimeout); hasLapsed != p.hasKeepAliveLapsed {
 		p.hasKeepAliveLapsed = hasLapsed
-		for v := range p.volumes.All {
+		p.beginPass(now, func(now clock.Instant, v *volume) {
 			if v.state == stateHolding {
 				p.checkTerm(now, v)
 			} else if v.claim != nil {
 				p.withdraw(now, v)
 				p.beginClaim(now, v)
 			}
-		}
+		})
 	}
 	if p.hasKeepAliveLapsed {
 		return now.Add(timing.ReviewInterval)

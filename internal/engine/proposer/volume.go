@@ -49,6 +49,9 @@ type volume struct {
 	// ownCounter is the highest counter of this volume that must not raise those of others, or 0.
 	ownCounter uint64
 
+	// passNumber is that of the last change in passQueue that the volume has got.
+	passNumber uint32
+
 	// answered holds the members that need no request in the current state.
 	answered paxoslease.MemberSet
 	// activeAt holds those of them that push promises.
@@ -192,6 +195,11 @@ func (v *volume) publishStandby() {
 // cell is a session.Cell with its attempts.
 type cell struct {
 	*session.Cell
+	*cellQueues
+}
+
+// cellQueues is what all configurations of a cell share.
+type cellQueues struct {
 	attempts, repeatedQuestions attemptQueue
 	// pings is in order of arrival.
 	pings []ping

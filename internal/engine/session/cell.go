@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// Cell is a cell that the server uses, in the newest configuration that it knows.
+// Cell is one configuration of a cell that the server uses.
 type Cell struct {
 	ID    placement.CellID
 	Epoch uint64
@@ -30,6 +30,8 @@ type Cell struct {
 	changedAt clock.Instant
 	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.
 	formerMembers []*Session
+	// successor is nil in the newest configuration that the server knows. Otherwise it has useCount.
+	successor *Cell
 
 	// targetMembers is the new set of a joint cell, or nil.
 	targetMembers []*Session
@@ -63,8 +65,8 @@ func (c *Cell) ConvertFormerSet(former paxoslease.MemberSet) paxoslease.MemberSe
 }
 
 // InheritChange must be called when a volume enters c from source. The volume's requests and records may predate that.
-func (c *Cell) InheritChange(source *Cell) {
-	c.changedAt, c.FormerRecordsExpiry = source.changedAt, source.FormerRecordsExpiry
+func (c *Cell) InheritChange(now clock.Instant, source *Cell) {
+	c.changedAt, c.FormerRecordsExpiry = now, max(c.FormerRecordsExpiry, source.FormerRecordsExpiry)
 }
 
 // ConvertSet returns the indexes in c of the members in former, which is a set of indexes in formerMembers.

@@ -105,6 +105,9 @@ type Group struct {
 	// refusedAt holds the members that have refused a request for a term that is attached there.
 	refusedAt paxoslease.MemberSet
 	round     round
+	// postponed is the work for which no iteration has had time. isPostponed is set while the group is in Renewer.postponed.
+	postponed   groupWork
+	isPostponed bool
 
 	earlyRenewalTimer, expiryTimer timer.Timer[*Group]
 }
@@ -217,54 +220,37 @@ func (g *Group) dropEmptyAttachments() {
 	g.attachments = slices.DeleteFunc(g.attachments, func(a *attachment) bool { return a.ballotCount == 0 })
 }
 
-// forgetMembers discards the instances of members, and all that rests on them (R10).
-func (g *Group) forgetMembers(members paxoslease.MemberSet) {
-	wasKnown := false
+// forgetInstances discards the instances of members (R10), and returns those that had one. Their ballots must be detached.
+func (g *Group) forgetInstances(members paxoslease.MemberSet) (forgotten paxoslease.MemberSet) {
 	for member := range paxoslease.MaxMembers {
 		if members.Has(member) && g.support.GetInstance(member) != 0 {
-			wasKnown = true
+			forgotten.Add(member)
 			g.support.SetInstance(member, 0)
 			g.coverage.Forget(member)
 		}
 	}
-	if !wasKnown {
+	return forgotten
+}
+
+// detachForgotten must precede a new instance at a member in postponed.forgotten.
+func (g *Group) detachForgotten() {
+	members := g.postponed.forgotten
+	if members == 0 {
 		return
 	}
+	g.postponed.forgotten = 0
 	for _, b := range g.ballots {
 		g.setAttached(b, b.Attached()&^members)
 	}
 	g.dropEmptyAttachments()
-}
-
-// adoptConfiguration keeps the terms attached at the members that stay in the cell. Only later answers advance a
-// deadline (R2), and an attempt must be accepted anew, because the token floors may have risen.
-func (g *Group) adoptConfiguration() {
-	former := g.support
-	g.support, g.coverage = paxoslease.GroupSupport{}, liveness.Coverage{}
-	for formerIndex, s := range g.cell.formerMembers {
-		if member := g.cell.FindMember(s); member >= 0 {
-			g.support.SetInstance(member, former.GetInstance(formerIndex))
-		}
-	}
-	g.attachments = nil
-	g.refusedAt = 0
-	if len(g.detachments) > 0 { // Their member indexes are void.
-		g.Retire()
-	}
-	for _, b := range g.ballots {
-		var attached paxoslease.MemberSet
-		if b.deadline != nil {
-			attached = g.cell.ConvertFormerSet(b.Attached())
-		}
-		b.formerSupport = nil
-		g.setAttached(b, attached)
-	}
+	g.renewer.markIfSuspended(g)
 }
 
 // addAcceptance counts an acceptance in the reply with header, and reports whether it is for the current instance.
 func (g *Group) addAcceptance(member int, header *wire.Header, answer *wire.Entry) bool {
 	if answer.Value > g.support.GetInstance(member) {
-		g.forgetMembers(1 << member)
+		g.postponed.forgotten |= g.forgetInstances(1 << member)
+		g.detachForgotten()
 		g.support.SetInstance(member, answer.Value)
 	}
 	previous := g.support.GetUntil(member)
@@ -333,11 +319,18 @@ func (g *Group) updateEarliestDeadline(minDeadline clock.Instant) {
 
 // needsCheck reports whether a term may have to leave before the next renewal.
 func (g *Group) needsCheck() bool {
-	needsCheck := g.monitoredCount > 0
-	for _, a := range g.attachments {
-		needsCheck = a.hasInvalidTerm.Swap(false) || needsCheck
+	if !g.mayNeedCheck() {
+		return false
 	}
-	return needsCheck
+	for _, a := range g.attachments {
+		a.hasInvalidTerm.Store(false)
+	}
+	return true
+}
+
+// mayNeedCheck is needsCheck without its effect.
+func (g *Group) mayNeedCheck() bool {
+	return g.monitoredCount > 0 || slices.ContainsFunc(g.attachments, func(a *attachment) bool { return a.hasInvalidTerm.Load() })
 }
 
 // isIncompleteAt reports whether a term may not be attached at one of members.

@@ -71,6 +71,12 @@ type Renewer struct {
 	nextSuspensionAt clock.Instant
 	// coverageRequest counts the calls of RestoreCoverage.
 	coverageRequest uint64
+	// readBallotCount is the work of this iteration. admitted is the group in postponed whose work is running.
+	readBallotCount int
+	postponed       []*Group
+	admitted        *Group
+	// hasOverdueGroups tells that the last ExpireDue has not had time for all groups.
+	hasOverdueGroups bool
 }
 
 // NewRenewer returns a Renewer that uses the sessions and the channel of table.
@@ -100,14 +106,14 @@ func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
 	return g
 }
 
-// takesBallots reports whether g, which may be nil, has room and will be renewed.
-func (g *Group) takesBallots() bool {
-	return g != nil && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasUnreleasedRecord
+// takesBallots reports whether g, which may be nil, is in c, has room and will be renewed.
+func (g *Group) takesBallots(c *Cell) bool {
+	return g != nil && g.cell == c && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasUnreleasedRecord
 }
 
 // takesAttempts closes an initial group early enough for its attempts to be decided before its first early renewal.
-func (g *Group) takesAttempts(now clock.Instant) bool {
-	return g.takesBallots() && g.round.count == 0 && now.Sub(g.createdAt) < g.firstGrant/8
+func (g *Group) takesAttempts(now clock.Instant, c *Cell) bool {
+	return g.takesBallots(c) && g.round.count == 0 && now.Sub(g.createdAt) < g.firstGrant/8
 }
 
 // BeginAttempt puts a new ballot into an initial group of c.
@@ -123,7 +129,7 @@ func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isConteste
 	if isContested {
 		initialGroup = &c.initialGroups[1]
 	}
-	if !(*initialGroup).takesAttempts(now) {
+	if !(*initialGroup).takesAttempts(now, c) {
 		*initialGroup = r.addGroup(c, 0)
 		(*initialGroup).isContested = isContested
 		(*initialGroup).createdAt = now
@@ -271,20 +277,24 @@ func (r *Renewer) findOrAddMergedGroup(now clock.Instant, b *Ballot, c *Cell, is
 		if g.round.count == 0 {
 			hasSimilarTerms = deadline.Sub(g.initialDeadline).Abs() <= timing.ExtensionSlack
 		}
-		if hasSimilarTerms && g.takesBallots() && g.id > b.groupID && g.requestedExpiry <= maxExpiry {
+		if hasSimilarTerms && g.takesBallots(c) && g.id > b.groupID && g.requestedExpiry <= maxExpiry {
 			return g
 		}
 	}
 	g := r.addGroup(c, mergedGroupIDOffset)
 	g.initialDeadline = deadline
 	g.round = round{startedAt: now, startDeadline: clock.Never}
-	c.mergedGroups = append(slices.DeleteFunc(c.mergedGroups, func(g *Group) bool { return g.round.count > 0 || !g.takesBallots() }), g)
+	c.mergedGroups = append(slices.DeleteFunc(c.mergedGroups, func(g *Group) bool { return g.round.count > 0 || !g.takesBallots(c) }), g)
 	return g
 }
 
-// moveTerm takes a term from its group to a merged group.
-func (r *Renewer) moveTerm(now clock.Instant, b *Ballot, isFullyExtended bool) {
-	c, former := b.group.cell, b.captureSupport()
+// moveTerm takes a term from its group to a merged group of c.
+func (r *Renewer) moveTerm(now clock.Instant, b *Ballot, c *Cell, isFullyExtended bool) {
+	former := b.captureSupport()
+	if source := b.group; source.cell != c {
+		former = former.convert(source.cell, c)
+		source.Retire()
+	}
 	r.Leave(b)
 	r.mergeTerm(now, b, c, isFullyExtended)
 	if r.liveness.IsEnabled() {
@@ -333,7 +343,7 @@ func (r *Renewer) ObserveAccept(now clock.Instant, b *Ballot, member int, header
 	if b.detachment != nil && answer.Group >= b.detachment.targetID {
 		b.ObserveDetached(member)
 	}
-	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
+	if g == nil || answer.Group != g.id || !r.admitAcceptance(now, g, b) || !g.addAcceptance(member, header, answer) {
 		return
 	}
 	if !b.Attached().Has(member) && b.mayAttach(now, member, answer.Flags) {
@@ -364,22 +374,17 @@ func (r *Renewer) RenewIfBlocked(b *Ballot, blockedUntil clock.Instant) {
 func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxoslease.MemberSet) {
 	for g := range r.groups.All {
 		members := selectMembers(g.cell)
-		g.forgetMembers(members)
+		r.forgetMembers(g, members)
 		g.round.answered &^= members
-		r.markIfSuspended(g)
-		r.sendRound(now, g, r.earlyQueue, members)
-	}
-}
-
-// AdoptConfigurations follows Table.SetMap. It renews the groups of the changed cells, which attaches their terms at
-// the new members.
-func (r *Renewer) AdoptConfigurations(now clock.Instant, changed map[*Cell]bool) {
-	for g := range r.groups.All {
-		if changed[g.cell] {
-			g.adoptConfiguration()
-			g.round.answered = 0
-			r.markIfSuspended(g)
-			r.sendRound(now, g, r.earlyQueue, g.cell.AllMembers())
+		switch {
+		case members == 0:
+		case g.mayNeedCheck() && !r.admitWork(g):
+			g.postponed.roundQueue = r.earlyQueue
+		default:
+			if g.needsCheck() { // The renewal must skip the same terms as a tick's.
+				r.checkTerms(now, g)
+			}
+			r.sendRound(now, g, r.earlyQueue, members)
 		}
 	}
 }

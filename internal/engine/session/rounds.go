@@ -21,13 +21,10 @@ const mergeTimePerTerm = 3 * time.Millisecond
 // ExpireDue passes the terms that have reached their deadline to CheckTerm, so that no later acceptance extends them (R2).
 // It then suspends those whose validity has ended (F6).
 func (r *Renewer) ExpireDue(now clock.Instant) {
-	for {
-		g, isDue := r.expiries.PopDue(now)
-		if !isDue {
-			r.suspendDue(now)
-			return
-		}
+	for r.expiries.FindNext() <= now && r.readBallotCount < maxBallotsPerIteration {
+		g, _ := r.expiries.PopDue(now)
 		termCount := g.termCount
+		r.readBallotCount += termCount
 		r.checkTerms(now, g)
 		// R7: the releases may not arrive, and the records must not gain the time left of the group's other terms.
 		if g.termCount < termCount && g.cell.Quorum.IsBlockedBy(g.cell.FindSilentMembers()) {
@@ -39,16 +36,12 @@ func (r *Renewer) ExpireDue(now clock.Instant) {
 			r.observeTerm(g)
 		}
 	}
+	r.hasOverdueGroups = r.expiries.FindNext() <= now
+	r.suspendDue(now)
 }
 
-// CheckAllTerms must precede ResetMembers and Table.SetMap, whose renewals must skip the same terms as a tick's.
-func (r *Renewer) CheckAllTerms(now clock.Instant) {
-	for g := range r.groups.All {
-		if g.needsCheck() {
-			r.checkTerms(now, g)
-		}
-	}
-}
+// FindEarliestDeadline returns an instant that is no later than the deadline of any grouped term, or clock.Never.
+func (r *Renewer) FindEarliestDeadline() clock.Instant { return r.expiries.FindNext() }
 
 // CheckGroup must precede a renewal of b between two rounds, because that renews its whole group (R10). It moves b
 // to a new group if another term must not be renewed.
@@ -58,7 +51,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 		r.checkTerms(now, g)
 	}
 	if g != nil && g == b.group && (g.hasUnreleasedRecord || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
-		r.moveTerm(now, b, false)
+		r.moveTerm(now, b, g.cell, false)
 	}
 }
 
@@ -73,7 +66,10 @@ func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
 // Advance renews all groups on a tick. In between it renews those that are not fully extended, all together, when the
 // first has used a quarter of its time left (S7). It returns when it must be called again.
 func (r *Renewer) Advance(now clock.Instant) clock.Instant {
+	r.readBallotCount = 0 // The datagrams, the expiries and the postponed work each have a budget, so that none starves.
 	r.ExpireDue(now)
+	r.readBallotCount = 0
+	r.runPostponedWork(now)
 	r.reevaluateChangedGroups(now)
 	r.scheduleChanged(now)
 	r.mergeAnsweredGroups(now)
@@ -84,15 +80,26 @@ func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 		r.renewedAt = now
 		r.renewGroups(now, r.earlyQueue, func(g *Group) bool { return !g.round.isFullyExtended })
 	}
-	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.earlyRenewals.FindNext(), r.expiries.FindNext(), r.nextSuspensionAt)
+	r.readBallotCount = 0
+	next := min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.earlyRenewals.FindNext(), r.expiries.FindNext(), r.nextSuspensionAt)
+	if len(r.postponed) > 0 {
+		return now
+	}
+	return next
 }
 
 func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, isSelected func(*Group) bool) {
 	due, _ := r.earlyRenewals.PopDue(now)
 	// An initial group with undecided attempts waits for its own early renewal, because its terms would have to move.
-	isDue := func(g *Group) bool { return g.termCount > 0 && (g == due || (isSelected(g) && !g.hasAttempt())) }
+	isDue := func(g *Group) bool {
+		return g.termCount > 0 && g.postponed.roundQueue == nil && (g == due || (isSelected(g) && !g.hasAttempt()))
+	}
 	for g := range r.groups.All {
-		if isDue(g) {
+		switch {
+		case !isDue(g):
+		case g.mayReorganize() && !r.admitWork(g):
+			g.postponed.roundQueue = sendQueue
+		default:
 			r.reorganize(now, g)
 		}
 	}
@@ -125,6 +132,11 @@ func (r *Renewer) sendRound(now clock.Instant, g *Group, sendQueue *channel.Send
 	}
 }
 
+// mayReorganize reports whether reorganize may read each ballot, other than for a merge, which admitMerge paces.
+func (g *Group) mayReorganize() bool {
+	return g.mayNeedCheck() || g.hasAttempt() || g.hasUnreleasedRecord || len(g.detachments) > 0
+}
+
 // reorganize removes the terms that must not be renewed, and moves the others if the group has to end.
 func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	if g.needsCheck() {
@@ -143,7 +155,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	g.hasUnreleasedRecord = true
 	for _, b := range slices.Backward(g.ballots) {
 		if b.deadline != nil {
-			r.moveTerm(now, b, g.round.isFullyExtended)
+			r.moveTerm(now, b, g.cell, g.round.isFullyExtended)
 		}
 	}
 }
@@ -278,7 +290,7 @@ func (r *Renewer) hasTimeLeft(now clock.Instant, _ *channel.Peer, handle uint32)
 // encodeRenewal implements channel.Encoder for a group's handle.
 func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	g := r.groups.Find(handle)
-	if g == nil || g.termCount == 0 || g.isNewInitialGroup() {
+	if g == nil || g.termCount == 0 || g.isNewInitialGroup() || g.isOverdue(now) {
 		return
 	}
 	if member := g.cell.FindMember(FromPeer(peer)); member >= 0 && !g.round.answered.Has(member) {
@@ -292,7 +304,7 @@ func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle ui
 // HandleReply handles a KindGroupAccept or KindGroupRefuse from s in the reply with header.
 func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header, answer *wire.Entry) {
 	g, sentAt := r.groups.Find(answer.Handle), header.SentAt
-	if g == nil || g.id != answer.Group {
+	if g == nil || g.id != answer.Group || !r.admitAcceptance(now, g, g.ballots...) {
 		return
 	}
 	member := g.cell.FindMember(s)
@@ -307,8 +319,7 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		r.earlyQueue.Mark(s.Peer, g.handle)
 		return
 	} else if refusal == wire.RefusalUnknownGroup && answer.Value == g.support.GetInstance(member) {
-		g.forgetMembers(1 << member)
-		r.markIfSuspended(g)
+		r.forgetMembers(g, 1<<member)
 		r.repair(g, member)
 	}
 	// F8: a request that covers nothing may have left at the instant at which a round for coverage began.
@@ -331,9 +342,14 @@ func (r *Renewer) observeAnswer(now clock.Instant, g *Group, member int) {
 // repair reports the terms that a voting member lacks, or whose requests it may have refused.
 func (r *Renewer) repair(g *Group, member int) {
 	hasRefused := g.refusedAt.Has(member)
-	if !hasRefused && !g.isIncompleteAt(1<<member) {
+	if !hasRefused && !g.postponed.forgotten.Has(member) && !g.isIncompleteAt(1<<member) {
 		return
 	}
+	if !r.admitWork(g) {
+		g.postponed.repaired.Add(member)
+		return
+	}
+	g.detachForgotten()
 	g.refusedAt.Remove(member)
 	r.Counters.GroupsRepaired++
 	for _, b := range g.ballots {

@@ -182,6 +182,10 @@ func (r *Renewer) reevaluateGroupSuspensions(now clock.Instant, g *Group) {
 		}
 	}
 	if earliest <= now || g.suspendedCount > 0 {
+		if !r.admitWork(g) {
+			g.postponed.reviewsSuspensions = true
+			return
+		}
 		earliest = clock.Never
 		for _, b := range slices.Backward(g.ballots) {
 			if b.deadline != nil {
@@ -262,6 +266,16 @@ func (r *Renewer) mustKeepTerms(now clock.Instant, g *Group) bool {
 	return r.lacksCoverage(now, g, timing.MaxRoundTrip)
 }
 
+func (r *Renewer) reevaluateCoverage(now clock.Instant, g *Group) {
+	switch {
+	case g.termCount == 0 || g.servedCoverageRequest == r.coverageRequest || !r.needsCoverageRound(now, g):
+	case g.mayReorganize() && !r.admitWork(g):
+		g.postponed.reviewsCoverage = true
+	default:
+		r.sendCoverageRound(now, g)
+	}
+}
+
 // sendCoverageRound also attaches the terms at every member, while F7 still allows that.
 func (r *Renewer) sendCoverageRound(now clock.Instant, g *Group) {
 	g.servedCoverageRequest = r.coverageRequest
@@ -283,9 +297,7 @@ func (r *Renewer) reevaluateChangedGroups(now clock.Instant) {
 		if g.suspendedCount > 0 {
 			r.reevaluateGroupSuspensions(now, g)
 		}
-		if g.termCount > 0 && g.servedCoverageRequest != r.coverageRequest && r.needsCoverageRound(now, g) {
-			r.sendCoverageRound(now, g)
-		}
+		r.reevaluateCoverage(now, g)
 	}
 	// An early review saves the wake-up at a deadline that a beacon has already extended.
 	if r.nextSuspensionAt < min(now.Add(2*timing.BeaconPeriod), r.liveness.GetLease().GetDeadline()) {

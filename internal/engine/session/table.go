@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -29,7 +30,7 @@ type Config struct {
 	OnReset func(now clock.Instant, s *Session)
 	// OnActiveChanged is called with the members of each cell that have entered or left Cell.Active.
 	// A cell in which only Cell.Silent has changed has an empty set.
-	OnActiveChanged func(changes map[*Cell]paxoslease.MemberSet)
+	OnActiveChanged func(now clock.Instant, changes map[*Cell]paxoslease.MemberSet)
 	// OnNewerMap, if set, is called for each datagram from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
 	// OnSilentCell, if set, is called while no member of a cell in use answers. They may all have been
@@ -134,6 +135,7 @@ func (t *Table) AddCell(id placement.CellID) *Cell {
 
 // AddUses changes the number of volumes in c. Its members get heartbeats while there is one.
 func (t *Table) AddUses(c *Cell, count int) {
+	c = cmp.Or(c.successor, c)
 	c.useCount += count
 	t.useCount += count
 	if c.useCount != count {
@@ -154,7 +156,6 @@ func (t *Table) AddUses(c *Cell, count int) {
 func (t *Table) configureCell(c *Cell) {
 	configuration := &t.clusterMap.Cells[c.ID]
 	c.Epoch, c.MemberHash = configuration.Epoch, configuration.ComputeMemberHash()
-	c.Members = nil
 	c.Quorum.Members = t.addMembers(c, t.clusterMap.ListPreferredMembers(c.ID))
 	c.Quorum.NextMembers = t.addMembers(c, configuration.NextMembers)
 	c.Active = c.selectActive()
@@ -185,9 +186,9 @@ func (t *Table) findOrAddSession(id placement.MemberID) *Session {
 	return s
 }
 
-// SetMap adopts a newer map, and returns the cells whose configuration it changes. Their member indexes
-// have a new meaning.
-func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]bool {
+// SetMap adopts a newer map, and returns the successors of the cells whose configuration it changes. All volumes must
+// leave the outdated cells before the next call.
+func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) (successors []*Cell) {
 	previousVersion := t.clusterMap.Version
 	t.clusterMap, t.mapHash = clusterMap, clusterMap.ComputeShortHash()
 	t.ticks.adoptMap(now, clusterMap, t.config.Location)
@@ -201,21 +202,25 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 			delete(t.sessions, node)
 		}
 	}
-	changed := map[*Cell]bool{}
-	for _, c := range t.cells {
-		if c.Epoch != clusterMap.Cells[c.ID].Epoch {
-			c.formerMembers = nil
-			if clusterMap.Cells[c.ID].Epoch == previousVersion+1 {
-				c.formerMembers = c.Members
-			}
-			t.configureCell(c)
-			c.changedAt = now
-			c.FormerRecordsExpiry = now.Add(paxoslease.MultiplyByDrift(clusterMap.Timing.MaxLeaseDuration))
-			changed[c] = true
+	for index, outdated := range t.cells {
+		if outdated.Epoch == clusterMap.Cells[outdated.ID].Epoch {
+			continue
 		}
+		c := &Cell{
+			ID: outdated.ID, useCount: outdated.useCount, renewedAt: outdated.renewedAt,
+			initialGroups: outdated.initialGroups, mergedGroups: slices.Clone(outdated.mergedGroups),
+			changedAt: now, FormerRecordsExpiry: now.Add(paxoslease.MultiplyByDrift(clusterMap.Timing.MaxLeaseDuration)),
+		}
+		if clusterMap.Cells[c.ID].Epoch == previousVersion+1 {
+			c.formerMembers = outdated.Members
+		}
+		t.configureCell(c)
+		// R6: a release in the outdated cell must stay until the new members have it.
+		outdated.successor, outdated.FormerRecordsExpiry = c, c.FormerRecordsExpiry
+		t.cells[index], successors = c, append(successors, c)
 	}
 	t.adoptTargets()
-	return changed
+	return successors
 }
 
 // CompleteHeader implements channel.Config.CompleteHeader.
@@ -315,7 +320,7 @@ func (t *Table) setCondition(s *Session, next condition) {
 	s.condition = next
 }
 
-func (t *Table) updateActive() {
+func (t *Table) updateActive(now clock.Instant) {
 	t.isActiveOutdated = false
 	var changes map[*Cell]paxoslease.MemberSet
 	for _, c := range t.cells {
@@ -336,7 +341,7 @@ func (t *Table) updateActive() {
 		c.Silent = silent
 	}
 	if changes != nil {
-		t.config.OnActiveChanged(changes)
+		t.config.OnActiveChanged(now, changes)
 	}
 }
 
@@ -344,7 +349,7 @@ func (t *Table) updateActive() {
 func (t *Table) Tick(now clock.Instant) bool {
 	isDue := t.ticks.advance(now)
 	if isDue || t.isActiveOutdated {
-		t.updateActive()
+		t.updateActive(now)
 	}
 	if !isDue {
 		return false

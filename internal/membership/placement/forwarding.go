@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 )
 
 // MaxForwardedCount limits the volumes outside their home cells. Every node fetches about 16 bytes for each.
@@ -97,10 +98,18 @@ func ListRebindings(previous, next *Map) (rebindings []Rebinding) {
 			rebinding, after = Rebinding{after[0].Key, after[0].HomeCell, after[0].Cell}, after[1:]
 		}
 		if rebinding.From != rebinding.To {
+			if rebindings == nil {
+				rebindings = make([]Rebinding, 0, 1+max(len(before), len(after)))
+			}
 			rebindings = append(rebindings, rebinding)
 		}
 	}
 	return rebindings
+}
+
+// SearchRebindings returns the index of key in a result of ListRebindings, and whether it is there.
+func SearchRebindings(rebindings []Rebinding, key VolumeKey) (int, bool) {
+	return sort.Find(len(rebindings), func(index int) int { return bytes.Compare(key[:], rebindings[index].Key[:]) })
 }
 
 // FindReboundCells returns the cells that lose or gain a volume, and so need a new epoch (V2).
