@@ -41,6 +41,8 @@ type node struct {
 	isUnreachable bool
 	// handledUntil is 0 unless datagrams are waiting.
 	handledUntil clock.Instant
+	// clockOffset is how far its clock is ahead of the fixture's.
+	clockOffset time.Duration
 }
 
 func (n *node) GetHandledUntil() clock.Instant {
@@ -50,7 +52,7 @@ func (n *node) GetHandledUntil() clock.Instant {
 	return n.handledUntil
 }
 
-// fixture is one cell, whose first member monitors all owners. All clocks are equal.
+// fixture is one cell, whose first member monitors all owners.
 type fixture struct {
 	t          *testing.T
 	now        clock.Instant
@@ -67,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 	topology := placement.Topology{CellSize: memberCount, CellsPerPod: 1}
 	for index := range memberCount {
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + index)}), 7400)
-		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprint("r", index)})
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprint("p/r", index)})
 	}
 	clusterMap, _, err := placement.BuildMap(topology, placement.ClusterID{1})
 	if err != nil {
@@ -107,11 +109,11 @@ func (f *fixture) runIterations() {
 		for _, datagram := range n.inbox {
 			var message wire.Message
 			if n.config.Endpoint.Open(datagram, &message) {
-				n.Receive(f.now, datagram, &message)
+				n.Receive(f.now.Add(n.clockOffset), datagram, &message)
 			}
 		}
 		n.inbox = nil
-		n.Advance(f.now)
+		n.Advance(f.now.Add(n.clockOffset))
 	}
 }
 
@@ -183,7 +185,7 @@ func TestSilentOwnerIsReportedAfterTimeout(t *testing.T) {
 	f.sendBeacon(0, sentAt-1, wire.CoveragePlain) // A delayed beacon changes nothing.
 	f.runFor(5 * time.Second)
 	lapsedAt := paxoslease.ComputeSupport(sentAt, failoverTimeout)
-	f.requireOnlyLapse(lapse{makeOwner(0), lapsedAt, receivedAt.Add(failoverTimeout)})
+	f.requireOnlyLapse(lapse{makeOwner(0), lapsedAt, receivedAt.Add(failoverTimeout + timing.ReportGatherDelay)})
 	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count != memberCount-1 {
 		t.Errorf("the report took %d datagrams, expected one per other member", count)
 	}
@@ -203,7 +205,7 @@ func TestIsolatedOwnerIsReportedOnceAndEarly(t *testing.T) {
 		f.sendBeacon(0, f.now, wire.CoverageIsolated)
 		f.runFor(70 * time.Millisecond)
 	}
-	f.requireOnlyLapse(lapse{makeOwner(0), isolatedAt.Add(70 * time.Millisecond), isolatedAt.Add(timing.IsolationReportDelay)})
+	f.requireOnlyLapse(lapse{makeOwner(0), isolatedAt.Add(70 * time.Millisecond), isolatedAt.Add(timing.IsolationReportDelay + timing.ReportGatherDelay)})
 }
 
 func TestStartingOwnerHasWholeTimeout(t *testing.T) {
@@ -228,13 +230,22 @@ func TestDeregisteredOwnerIsNotReported(t *testing.T) {
 	}
 }
 
-func TestFailedRackIsReportedInFewDatagrams(t *testing.T) {
+// The beacons of the failed rack have arrived in one slot, a millisecond apart.
+func TestFailedRackIsReportedInOneBatch(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	f.runOwners(600*time.Millisecond, func(index int) bool { return index%10 != 3 })
+	for index := 3; index < 40; index += 10 {
+		f.sendBeacon(index, f.now, wire.CoveragePlain)
+		f.runFor(time.Millisecond)
+	}
+	lastDueAt := f.now.Add(failoverTimeout)
+	f.runOwners(time.Second, func(index int) bool { return index%10 != 3 })
 	f.requireLapseCount(4)
-	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count > 3*(memberCount-1) {
-		t.Errorf("4 reports took %d datagrams, expected at most 3 per other member", count)
+	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count != memberCount-1 {
+		t.Errorf("4 reports took %d datagrams, expected one per other member", count)
+	}
+	if delay := f.monitor.lapses[3].reportedAt.Sub(lastDueAt); delay > timing.ReportGatherDelay {
+		t.Errorf("the last report is %s late, expected at most %s", delay, timing.ReportGatherDelay)
 	}
 }
 

@@ -26,15 +26,15 @@ type server struct {
 
 // owner is what a monitor keeps for one server process.
 type owner struct {
-	id       paxoslease.Owner
-	name     string
-	rackHash uint64
-	state    ownerState
+	id    paxoslease.Owner
+	name  string
+	rack  *rack
+	state ownerState
 	// server is shared by the owners with the same name.
 	server *server
 	// replacedAt is the arrival of the first beacon of the owner that may have replaced it, or 0.
 	replacedAt clock.Instant
-	// slotIndex, modulo the number of slots, selects the slot of its beacons.
+	// slotIndex, modulo the number of its rack's slots, selects the slot of its beacons.
 	slotIndex int
 	// sentAt, on the owner's clock, and receivedAt describe its newest datagram.
 	sentAt, receivedAt clock.Instant

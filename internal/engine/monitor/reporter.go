@@ -132,5 +132,5 @@ func (r *reporter) send(now clock.Instant, to *recipient, missing []report) {
 	batch.Finish()
 	r.datagramCount++
 	to.timeoutCount++
-	to.sendAt = now.Add(min(time.Duration(to.timeoutCount)*timing.ReportInterval, timing.MaxReportTimeout))
+	to.sendAt = now.Add(min(time.Duration(to.timeoutCount)*timing.ReportTimeout, timing.MaxReportTimeout))
 }

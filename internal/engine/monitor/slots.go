@@ -4,35 +4,31 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
-	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 const (
-	// ownersPerSlot is the number of beacons that share one wake-up of the monitor. A larger burst makes its last
+	// slotCount bounds the scans per beacon period, because each slot with an owner has one.
+	slotCount   = 16
+	slotSpacing = timing.BeaconPeriod / slotCount
+	// rackOwnersPerSlot is the number of one monitor's owners in a rack that share a slot. A larger burst makes its last
 	// beacons late wherever the owners share CPUs, which F13 takes for an overload (journal/decisions/beacon-slots.md).
-	ownersPerSlot = 100
-	// maxSlotCount bounds the scans per beacon period, because each slot has one.
-	maxSlotCount = 16
+	rackOwnersPerSlot = 25
 )
 
-// slotSchedule divides the beacon period into evenly spaced slots. Each owner's beacons arrive in one of them.
-type slotSchedule struct{ spacing time.Duration }
+// rack is what the owners with one rack hash share.
+type rack struct {
+	hash       uint64
+	ownerCount int
+	// nextSlotIndex is the slotIndex of the next new owner.
+	nextSlotIndex int
+}
 
-// computeSlotSchedule uses a power of two of slots, so that their spacing divides the beacon period.
-func computeSlotSchedule(ownerCount int) slotSchedule {
-	slotCount := 1
-	for slotCount < maxSlotCount && slotCount*ownersPerSlot < ownerCount {
-		slotCount *= 2
+// computeSlotPhase returns the time since the last slot of o, if the pod's clock has podPhase. A rack has the same slot
+// at all monitors, so the timeouts of a failed rack end together, and its takeover shares datagrams.
+func (o *owner) computeSlotPhase(podPhase time.Duration) time.Duration {
+	stride := slotCount
+	for stride > 1 && slotCount/stride*rackOwnersPerSlot < o.rack.ownerCount {
+		stride /= 2
 	}
-	return slotSchedule{timing.BeaconPeriod / time.Duration(slotCount)}
-}
-
-// computePhase returns the time from the last slot of o until now.
-func (s slotSchedule) computePhase(now clock.Instant, o *owner) time.Duration {
-	return time.Duration(now.Add(time.Duration(o.slotIndex)*s.spacing)) % timing.BeaconPeriod
-}
-
-// findNextSlot returns when the next beacons arrive. A scan shares their wake-up, and shows if they have waited for this node.
-func (s slotSchedule) findNextSlot(now clock.Instant) clock.Instant {
-	return now.Add(s.spacing - time.Duration(now)%s.spacing)
+	return (podPhase + time.Duration(int(o.rack.hash%slotCount)+o.slotIndex*stride)*slotSpacing) % timing.BeaconPeriod
 }

@@ -8,24 +8,27 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
-func TestOwnersAreSpreadEvenlyOverSlots(t *testing.T) {
-	for ownerCount, expectedSlotCount := range map[int]int{1: 1, 100: 1, 102: 2, 800: 8, 3200: maxSlotCount} {
+// The fixture has ten racks.
+func TestRackSharesOneSlotUnlessItIsLarge(t *testing.T) {
+	for rackOwnerCount, expectedSlotCount := range map[int]int{1: 1, 25: 1, 26: 2, 200: 8, 800: slotCount} {
 		f := newFixture(t)
 		for range 2 { // The first replies are from before the registration of all owners.
 			f.replies = nil
-			for index := range ownerCount {
+			for index := range 10 * rackOwnerCount {
 				f.sendBeacon(index, f.now, wire.CoveragePlain)
 			}
 			f.runFor(beaconInterval)
 		}
-		ownerCountByPhase := map[time.Duration]int{}
-		for _, reply := range f.replies {
-			ownerCountByPhase[time.Duration(reply.Counter)*time.Microsecond]++
-		}
-		for slotIndex := range expectedSlotCount {
-			phase := timing.BeaconPeriod * time.Duration(slotIndex) / time.Duration(expectedSlotCount)
-			if count, expected := ownerCountByPhase[phase], ownerCount/expectedSlotCount; count != expected {
-				t.Errorf("%d of %d owners have the phase %s, expected %d", count, ownerCount, phase, expected)
+		for rackIndex := range 10 {
+			ownerCountByPhase := map[time.Duration]int{}
+			for index := rackIndex; index < len(f.replies); index += 10 {
+				ownerCountByPhase[time.Duration(f.replies[index].Counter)*time.Microsecond]++
+			}
+			for slotIndex := range expectedSlotCount {
+				phase := time.Duration(rackIndex+slotIndex*slotCount/expectedSlotCount) * slotSpacing % timing.BeaconPeriod
+				if count, expected := ownerCountByPhase[phase], rackOwnerCount/expectedSlotCount; count != expected {
+					t.Errorf("%d of %d owners in rack %d have the phase %s, expected %d", count, rackOwnerCount, rackIndex, phase, expected)
+				}
 			}
 		}
 	}
@@ -33,15 +36,15 @@ func TestOwnersAreSpreadEvenlyOverSlots(t *testing.T) {
 
 // The stall begins after the first slot, and ends before that of the next period.
 func TestOwnStallMakesNoBeaconOfLaterSlotLate(t *testing.T) {
-	const ownerCount, spacing = 8 * ownersPerSlot, timing.BeaconPeriod / 8
+	const ownerCount = 800
 	f := newFixture(t)
 	for index := range ownerCount {
 		f.sendBeacon(index, f.now, wire.CoveragePlain)
 	}
-	secondSlot := f.now.Add(spacing)
-	f.runFor(spacing / 2)
+	secondSlot := f.now.Add(slotSpacing)
+	f.runFor(slotSpacing / 2)
 	f.sendBeacon(7, secondSlot, wire.CoveragePlain)
-	f.now = secondSlot.Add(timing.MaxBeaconQueueDelay + spacing)
+	f.now = secondSlot.Add(timing.MaxBeaconQueueDelay + slotSpacing)
 	f.runIterations()
 	if counters := f.monitor.GetStatus(f.now).Counters; counters.Beacons != ownerCount+1 || counters.LateBeacons != 0 {
 		t.Errorf("%d of %d beacons are late, expected 0 of %d", counters.LateBeacons, counters.Beacons, ownerCount+1)

@@ -89,14 +89,14 @@ func (s *symptoms) update(now clock.Instant, owners []*owner) {
 		if o.isOverdue(now) && o.id == o.server.newestOwner && s.replacedCounts[o.server] >= minCrashLoopCount {
 			continue
 		}
-		rack := s.racks[o.rackHash]
+		rack := s.racks[o.rack.hash]
 		s.all.add(now, o)
 		rack.add(now, o)
 		rack.symptomCount += o.countLateBeacons(now, timing.LatenessPeriod+timing.ReportHoldDown)
 		if o.isHeldDown(now) {
 			rack.symptomCount++
 		}
-		s.racks[o.rackHash] = rack
+		s.racks[o.rack.hash] = rack
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 // The kinds of LayerLiveness. A datagram of an owner has one entry, and speaks only for its sender. For the
 // operators, a beacon's Handle counts the sender's lapses since its start, and its Counter the suspensions of its terms.
 // A reply's Counter is the time since the receiver's last slot, at which its beacons are to arrive, in microseconds.
+// A monitor's beacon to another monitor asks only for that Counter, which is then the phase of their pod's slots.
 const (
 	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
 	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
