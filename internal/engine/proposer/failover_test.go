@@ -338,7 +338,7 @@ func TestServerWithoutVolumesSendsNoBeacons(t *testing.T) {
 	server := b.AddServer("server", enableFailover)
 	server.Hold(testbed.MakeVolume(1)).Release()
 	b.RunFor(time.Second)
-	beacons := b.Capture(testbed.MatchKind(wire.KindBeacon))
+	beacons := b.Capture(testbed.MatchFrom(server), testbed.MatchKind(wire.KindBeacon))
 	b.RunFor(time.Minute)
 	if status := server.GetStatus().Failover; len(beacons.Packets) > 0 || status.State != liveness.StateIdle || status.Lapses != 0 {
 		t.Errorf("got %d beacons and status %+v, expected an idle server without lapses", len(beacons.Packets), status)
