@@ -152,7 +152,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [907](bugs/open/bug-907-failed-write-to-hole.md)
 - **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
-  [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
+  [721](bugs/open/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/open/bug-885-hold-down-outlasts-load.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)

@@ -15,8 +15,9 @@ type adoption struct {
 	// successors has the new cell for each outdated one. It is nil unless an adoption is in progress.
 	successors map[*cell]*cell
 	nextHandle int
-	// laterMaps wait for the end of the adoption, in order.
-	laterMaps []*placement.Map
+	// laterMaps wait for the end of the adoption, in order. laterClaims are for the cells that only those have.
+	laterMaps   []*placement.Map
+	laterClaims []*Claim
 }
 
 func (p *Proposer) findOrAddCell(id placement.CellID) *cell {
@@ -62,6 +63,7 @@ func (p *Proposer) advanceAdoption(now clock.Instant) {
 	if a.successors == nil {
 		p.beginAdoption(now, a.laterMaps[0])
 		a.laterMaps = slices.Delete(a.laterMaps, 0, 1)
+		p.restartLaterClaims(now)
 	}
 	for count := 0; a.nextHandle < p.volumes.CountHandles(); a.nextHandle++ {
 		if count >= maxVolumesPerIteration {
@@ -73,6 +75,14 @@ func (p *Proposer) advanceAdoption(now clock.Instant) {
 	}
 	a.rebindings, a.successors = nil, nil
 	p.standbys.adoptConfigurations()
+}
+
+func (p *Proposer) restartLaterClaims(now clock.Instant) {
+	claims := p.adoption.laterClaims
+	p.adoption.laterClaims = nil
+	for _, claim := range claims {
+		p.Acquire(now, claim)
+	}
 }
 
 // adoptGroup takes v and the other volumes of its group to their new cells, and returns their number.

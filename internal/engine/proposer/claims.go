@@ -27,6 +27,10 @@ func (p *Proposer) Acquire(now clock.Instant, claim *Claim) {
 		claim.Listener.OnEnded(now, claim, EndStopped)
 		return
 	}
+	if a := &p.adoption; len(a.laterMaps) > 0 && int(claim.Volume.Cell) >= len(p.sessions.Map().Cells) {
+		a.laterClaims = append(a.laterClaims, claim)
+		return
+	}
 	if claim.Replica != nil {
 		claim.MinToken = max(claim.MinToken, claim.Replica.GetMinToken())
 		claim.Try = claim.Try && !claim.Replica.IsForced
