@@ -418,6 +418,7 @@ the history of expirations.
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
+  [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
   [726](bugs/fixed/bug-726-deletions-stall-handovers.md), [727](bugs/fixed/bug-727-crashed-waiters-freeze-volume.md),
   [728](bugs/fixed/bug-728-connection-limit-costs-leases.md), [729](bugs/fixed/bug-729-restarted-client-is-refused.md),

@@ -2,9 +2,12 @@ package moves
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -51,4 +54,48 @@ func TestTermSurvivesStallOfLargeRebinding(t *testing.T) {
 	if err := checkStallAtRebinding(t, failoverTimeout, rebindingStall); err != nil {
 		t.Error(err)
 	}
+}
+
+// Nodes adopt such maps in several iterations. The holder gets the next one meanwhile, and has a lapse before any term has moved.
+func TestLargeMoveKeepsTermsAndGenerations(t *testing.T) {
+	t.Parallel()
+	const volumeCount = 5000
+	c := newCluster(t)
+	primary, secondary := c.addClient("primary", failoverTimeout), c.addClient("secondary", failoverTimeout)
+	var volumes []placement.VolumeRef
+	var holders, standbys []*testbed.Claim
+	for index := range volumeCount {
+		volumes = append(volumes, c.createVolume(0))
+		holders = append(holders, primary.Acquire(volumes[index], withGeneration(staleGeneration, true)))
+	}
+	c.RunFor(leaseDuration)
+	for _, volume := range volumes {
+		standbys = append(standbys, secondary.Acquire(volume, withGeneration(staleGeneration, false)))
+	}
+	c.declareMove(1, volumes[:volumeCount*3/4]...)
+	c.RunFor(leaseDuration)
+	primary.isCutOff = true
+	c.commitSteps(2)
+	outage := c.Block(testbed.MatchNode(primary))
+	primary.Submit(func(now clock.Instant) {
+		for _, signed := range c.chain {
+			primary.Engine.SetMap(now, signed.Map)
+		}
+	})
+	for _, m := range c.members {
+		m.Host().Pause(false)
+	}
+	c.RunFor(rebindingStall)
+	outage.Remove()
+	for _, m := range c.members {
+		m.Host().Resume()
+	}
+	primary.isCutOff = false
+	c.finishMoves()
+	isEnded := func(claim *testbed.Claim) bool { return !claim.IsHeld() }
+	if index := slices.IndexFunc(holders, isEnded); index >= 0 {
+		t.Fatalf("term %d has ended at %v with reason %d", index, holders[index].EndedAt, holders[index].EndReason)
+	}
+	primary.Stop()
+	c.RunUntilTrue("the standby holds all volumes", leaseDuration+time.Second, func() bool { return !slices.ContainsFunc(standbys, isEnded) })
 }
