@@ -35,7 +35,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	t.Parallel()
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder checks its term", "TestTermThatApplicationInvalidatesIsNotConfirmed", "expected unknown",
-			disable("confirmer", "!term.IsValid(now)"), replace("confirmer", "term.Deadline().Sub(now)", "DefaultTimeout")),
+			disable("confirmer", "!term.IsValid(now)"), replace("confirmer", "term.Deadline().Sub(receivedAt)", "DefaultTimeout")),
 		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,
 			disable("waits", "t.config.IsBacklogged(now, server)")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,

@@ -203,3 +203,14 @@ func (t *waiterTable) compact() {
 func (t *waiterTable) isStandby(c *cursor, id waiterID) bool {
 	return t.get(id).kind != waiterBlocked && t.getSession(id).owner != c.Accepted.Owner
 }
+
+// findFirstStandby returns the session of the live standby of c with the lowest rank, or nil.
+func (t *waiterTable) findFirstStandby(now clock.Instant, c *cursor) *session {
+	standbys := slices.DeleteFunc(t.list(c.slot), func(id waiterID) bool { return !t.isStandby(c, id) || !t.sessions.isLive(now, t.getSession(id)) })
+	if len(standbys) == 0 {
+		return nil
+	}
+	return t.getSession(slices.MinFunc(standbys, func(a, b waiterID) int {
+		return cmp.Or(cmp.Compare(t.get(a).rank, t.get(b).rank), cmp.Compare(t.get(a).counter, t.get(b).counter))
+	}))
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -65,7 +64,8 @@ func TestFullWaitTableRefusesKnownClient(t *testing.T) {
 // A read-only credential can ask from any number of nodes, and repeat a datagram.
 func TestConfirmerKeepsBoundedNumberOfDeniedQuestions(t *testing.T) {
 	endpoint := wire.NewEndpoint(wire.Identity{}, keyring.Generate(placement.ClusterID{1}), discardingSender{})
-	c := &confirmer{config: &ClientConfig{Endpoint: endpoint, FindTerm: func(placement.VolumeKey) Term { return nil }}}
+	clusterMap := &placement.Map{Timing: placement.Timing{RenewInterval: placement.DefaultRenewInterval}}
+	c := &confirmer{config: &ClientConfig{Endpoint: endpoint, Map: clusterMap, FindTerm: func(placement.VolumeKey) Term { return nil }}}
 	askQuestion := func(now clock.Instant, senderNumber uint64) {
 		var message wire.Message
 		binary.LittleEndian.PutUint64(message.Sender[:], senderNumber)
@@ -77,13 +77,16 @@ func TestConfirmerKeepsBoundedNumberOfDeniedQuestions(t *testing.T) {
 	for range 10 * maxQuestionCount {
 		askQuestion(1, 0)
 	}
+	if count := len(c.denied[0].questions); count != maxQuestionCount {
+		t.Errorf("the confirmer has %d questions of one request, expected %d", count, maxQuestionCount)
+	}
 	for index := range uint64(10 * maxDeniedRequests) {
 		askQuestion(1, 1+index)
 	}
-	if len(c.denied) != maxDeniedRequests || len(c.denied[0].questions) != maxQuestionCount {
-		t.Errorf("the confirmer has %d requests, and %d questions of the first; expected %d and %d", len(c.denied), len(c.denied[0].questions), maxDeniedRequests, maxQuestionCount)
+	if oldest := binary.LittleEndian.Uint64(c.denied[0].header.Sender[:]); len(c.denied) != maxDeniedRequests || oldest != 1+9*maxDeniedRequests {
+		t.Errorf("the confirmer has %d requests from sender %d on, expected the latest %d", len(c.denied), oldest, maxDeniedRequests)
 	}
-	if askQuestion(clock.Instant(2).Add(timing.DenialRetention), 0); len(c.denied) != 1 {
+	if askQuestion(clock.Instant(2).Add(placement.DefaultRenewInterval), 0); len(c.denied) != 1 {
 		t.Errorf("the confirmer has %d requests after their retention, expected only the new one", len(c.denied))
 	}
 }

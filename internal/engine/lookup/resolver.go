@@ -29,9 +29,9 @@ type resolver struct {
 	peers   *peerTable
 	watches *watchTable
 	// In order of priority. Under overload, finishing a call must go before starting another. Watches ask a
-	// pushed candidate first, because the others may be a failed rack, and a located one last, so that they have
+	// successor first, because the others may be a failed rack, and a located one last, so that they have
 	// located many of its volumes by then.
-	callQueue, callLocateQueue, pushedHolderQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
+	callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -53,8 +53,8 @@ func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolv
 	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callQueue.IsExpiring = r.isHedged
 	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
-	r.pushedHolderQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
-	r.pushedHolderQueue.IsExpiring = isAlwaysExpiring
+	r.successorQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
+	r.successorQueue.IsExpiring = isAlwaysExpiring
 	r.watchLocateQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
 	r.knownHolderQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeConfirm)
 	r.newHolderQueue = peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, r.encodeConfirm)
@@ -137,7 +137,7 @@ func (r *resolver) addWatched(now clock.Instant, v *watchedVolume, first candida
 	if first.server != nil {
 		c := q.findOrAddCandidate(first.server)
 		c.counter = max(c.counter, first.counter)
-		c.isPushed = first.isPushed
+		c.isSuccessor = first.isSuccessor
 	}
 	r.beginPass(now, q, 0, false)
 }

@@ -257,7 +257,7 @@ func (t *watchTable) handleAccepted(now clock.Instant, push *wire.Entry) {
 	}
 	v.acceptedCounter = push.Ballot.Counter
 	v.unsubscribe()
-	t.beginQueryAt(now, v, candidate{server: t.resolver.getOwner(push), counter: push.Ballot.Counter, isPushed: true})
+	t.beginQueryAt(now, v, candidate{server: t.resolver.getOwner(push), counter: push.Ballot.Counter, isSuccessor: true})
 }
 
 // handleEnded takes a pushed release as a hint. During a query, it may have overtaken the confirmation.
