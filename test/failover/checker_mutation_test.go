@@ -25,7 +25,7 @@ func TestRemovingFailoverRuleFailsChecker(t *testing.T) {
 		detectByChecker("F4 plain request", "no_overlap"),
 		detectByChecker("F5 only beyond the coverage", "no_overlap"),
 		detectByChecker("F6 coverage", "stops_first"),
-		detectByChecker("F10 confirmation", "lookup_not_stale", replace("lookup/confirmer", "term.Deadline().Sub(now)", "term.Expiry().Sub(now)")),
+		detectByChecker("F10 confirmation", "lookup_not_stale", replace("lookup/confirmer", "term.Deadline().Sub(receivedAt)", "term.Expiry().Sub(receivedAt)")),
 		detectByChecker("F11 only during a lapse", "no_overlap"),
 		detectByChecker("F12 the owner revokes", "no_overlap"),
 	})

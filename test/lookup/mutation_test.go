@@ -36,6 +36,10 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder checks its term", "TestTermThatApplicationInvalidatesIsNotConfirmed", "expected unknown",
 			disable("confirmer", "!term.IsValid(now)"), replace("confirmer", "term.Deadline().Sub(receivedAt)", "DefaultTimeout")),
+		detectByTrace("R9 time left counts from the question", "TestFirstStandbyConfirmsAtItsGrantWithoutFurtherRequest", timeout,
+			replace("confirmer", "c.confirm(now, request.receivedAt,", "c.confirm(now, now,")),
+		detectByTrace("R9 time left of a kept question", "TestDelayedConfirmationOfStandbyGivesNoAnswer", "expected unknown",
+			replace("confirmer", "c.confirm(now, request.receivedAt,", "c.confirm(now, request.receivedAt.Add(-DefaultTimeout),")),
 		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,
 			disable("waits", "t.config.IsBacklogged(now, server)")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,

@@ -175,9 +175,13 @@ func (s *Server) Lookup(volume placement.VolumeRef) string {
 }
 
 // Watch starts a watch.
-func (s *Server) Watch(volume placement.VolumeRef) *Answers {
+func (s *Server) Watch(volume placement.VolumeRef) *Answers { return s.WatchForSuccessor(volume, 0) }
+
+// WatchForSuccessor starts the watch of a call of WaitForHolder with failedToken.
+func (s *Server) WatchForSuccessor(volume placement.VolumeRef, failedToken uint64) *Answers {
 	answers := s.newAnswers(volume)
-	s.Submit(func(now clock.Instant) { s.Engine.Watch(now, &lookup.Watch{Volume: volume, Listener: answers}) })
+	watch := &lookup.Watch{Volume: volume, Listener: answers, FailedToken: failedToken}
+	s.Submit(func(now clock.Instant) { s.Engine.Watch(now, watch) })
 	return answers
 }
 
