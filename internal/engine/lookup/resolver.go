@@ -28,10 +28,10 @@ type resolver struct {
 	status  *Status
 	peers   *peerTable
 	watches *watchTable
-	// In order of priority. Under overload, finishing a call must go before starting another. Watches ask a
+	// In order of priority. A watch with a FailedToken has a blocked caller, so a surge of calls must not starve it. Under overload, finishing a call must go before starting another. Watches ask a
 	// successor first, because the others may be a failed rack, and a located one last, so that they have
 	// located many of its volumes by then.
-	callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
+	standbyLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -50,6 +50,7 @@ type resolver struct {
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
 	r := &resolver{config: config, status: status, peers: peers}
 	r.queries = slab.NewKeyed(config.Seed, func(q *query) placement.VolumeKey { return q.ref.Key })
+	r.standbyLocateQueue = peers.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassLookup, r.encodeLocate)
 	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callQueue.IsExpiring = r.isHedged
 	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
