@@ -28,9 +28,10 @@ type resolver struct {
 	status  *Status
 	peers   *peerTable
 	watches *watchTable
-	// In order of priority. A watch with a FailedToken has a blocked caller, so a surge of calls must not starve it. Under overload, finishing a call must go before starting another. Watches ask a
-	// successor first, because the others may be a failed rack, and a located one last, so that they have
-	// located many of its volumes by then.
+	// In order of priority. A watch with a FailedToken has a blocked caller, so it locates first and asks a successor
+	// like a call. Under overload, finishing a call must go before starting another. Other watches ask a successor
+	// first, because the others may be a failed rack, and a located one last, so that they have located many of its
+	// volumes by then.
 	standbyLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
