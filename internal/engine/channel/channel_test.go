@@ -249,20 +249,6 @@ func TestCreditGrowsOnlyWithTimelyAnswers(t *testing.T) {
 	}
 }
 
-// N4. The first datagrams after the pause go to failed peers.
-func TestOnePauseDoesNotStopLookups(t *testing.T) {
-	n := newTestNode(t, 2000, wire.LayerLookup)
-	n.observeRoundTrip(n.now, time.Microsecond)
-	n.markHandles(PriorityLow, 1, n.peers...)
-	inFlight := n.requireSent(0, testSlotCount)
-	n.now = n.now.Add(time.Second / 2)
-	n.answerRequests(inFlight...)
-	n.requireSent(0, testSlotCount)
-	if len(n.runFor(timing.RepeatInterval)) == 0 {
-		t.Errorf("%d late answers of one round trip were followed by no datagram in %s", len(inFlight), timing.RepeatInterval)
-	}
-}
-
 // N4.
 func TestLowPrioritiesYieldToLeaseBacklog(t *testing.T) {
 	n := newTestNode(t, testSlotCount, wire.LayerLookup)

@@ -24,9 +24,8 @@ type creditAccount struct {
 	// balance tends to restingBalance, from below and from above.
 	balance, restingBalance int64
 	updatedAt               clock.Instant
-	// lateCount rises with each round trip of late answers, most recently at lateAt, and falls with each timely answer.
+	// lateCount rises with each late answer, and falls with each timely one.
 	lateCount int
-	lateAt    clock.Instant
 	// unansweredCount counts the datagrams since the latest answer.
 	unansweredCount int
 }
@@ -147,14 +146,11 @@ func (l *creditLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 	if peer.isLate || peer.IsIdle() {
 		peer.timelyAnswerCount = 0
 	}
-	switch {
-	case !peer.isLate:
+	if peer.isLate {
+		account.lateCount = min(account.lateCount+2, maxLateCount)
+	} else {
 		account.balance += timelyCredit
 		account.lateCount = max(account.lateCount-1, 0)
-	case now.Add(-received.roundTrip) >= account.lateAt:
-		// The datagrams that were in flight together count once, because one pause of this process delays them all.
-		account.lateCount = min(account.lateCount+2, maxLateCount)
-		account.lateAt = now
 	}
 }
 
