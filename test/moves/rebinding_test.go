@@ -99,3 +99,17 @@ func TestLargeMoveKeepsTermsAndGenerations(t *testing.T) {
 	primary.Stop()
 	c.RunUntilTrue("the standby holds all volumes", leaseDuration+time.Second, func() bool { return !slices.ContainsFunc(standbys, isEnded) })
 }
+
+// The source cell keeps its epoch from then on, so only the transit cell can refuse the renewals of this holder (V4).
+func TestHolderWithMapOfRebindingLosesMovedVolume(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	server, moved := c.addClient("holder", 0), c.createVolume(0)
+	server.Hold(moved)
+	c.declareMove(1, moved)
+	c.commitSteps(1)
+	c.RunFor(leaseDuration)
+	server.isCutOff = true
+	c.finishMoves()
+	c.RunUntilTrue("the rival holds", 2*leaseDuration, c.addClient("rival", 0).Acquire(moved).IsHeld)
+}
