@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/node/transport"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkRepliesAfterStall fails if a holder that has had no CPU time for stall answers a request older than transport.MaxQueueDelay.
@@ -44,5 +43,7 @@ func TestStarvedHolderDropsRequestsThatWaitedInItsSocket(t *testing.T) {
 	if err := checkRepliesAfterStall(t, transport.MaxQueueDelay/2); err != nil {
 		t.Errorf("control: %v", err)
 	}
-	testenv.ExpectFailure(t, 720, checkRepliesAfterStall(t, 3*time.Second))
+	if err := checkRepliesAfterStall(t, 3*time.Second); err != nil {
+		t.Error(err)
+	}
 }

@@ -12,7 +12,6 @@ const (
 	socketBufferBytes = 4 << 20
 	// packetOverheadBytes is what the kernel charges a socket buffer beyond the payload.
 	packetOverheadBytes  = 768
-	maxReadsPerIteration = transport.MaxBatchSize + transport.MaxBatchSize/2
 	maxTasksPerIteration = 1024
 )
 
@@ -137,6 +136,10 @@ func (n *Node) runIteration(now time.Duration, only *packet) {
 		n.handledUntil = local
 	}
 	n.timer = n.handler.Advance(local)
+	n.dueAt = max(local, n.timer)
+	if n.hasQueuedWork() {
+		n.dueAt = local
+	}
 	n.stats.CPU += n.cost
 	n.chargeRunQueue(now, n.timer <= local)
 	n.busyUntil = n.host.consumeCPU(now, n.cost)
@@ -165,9 +168,7 @@ func (n *Node) handleQueuedDatagrams(local clock.Instant) {
 		n.admission = shard.borrowAdmissionQueue()
 	}
 	for _, class := range [...]transport.Class{transport.ClassAcquisition, transport.ClassLookup, transport.ClassRenewal} {
-		if n.admission.ShouldRead(class) {
-			n.readSocket(local, class)
-		}
+		n.admission.ReadSocket(class, local.Sub(min(local, n.dueAt)), func(maxCount int) { n.readSocket(local, class, maxCount) })
 	}
 	for count := 0; count < transport.MaxBatchSize && n.admission.Len() > 0; count++ {
 		if datagram, isFound := n.admission.Dequeue(local); isFound {
@@ -180,9 +181,9 @@ func (n *Node) handleQueuedDatagrams(local clock.Instant) {
 	}
 }
 
-func (n *Node) readSocket(local clock.Instant, class transport.Class) {
+func (n *Node) readSocket(local clock.Instant, class transport.Class, maxCount int) {
 	shard := n.host.shard
-	for count := 0; count < maxReadsPerIteration && n.sockets[class].oldest != nil; count++ {
+	for count := 0; count < maxCount && n.sockets[class].oldest != nil; count++ {
 		arrival := n.sockets[class].pop()
 		n.cost += shard.world.config.Cost.Datagram
 		n.admission.Enqueue(local, transport.Datagram{Class: class, From: arrival.from, Payload: arrival.payload})

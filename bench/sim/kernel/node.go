@@ -61,6 +61,8 @@ type Node struct {
 	timer             clock.Instant
 	wakeAt, busyUntil time.Duration
 	handledUntil      clock.Instant
+	// dueAt is that of transport.Loop.
+	dueAt clock.Instant
 	// cost is the CPU time of the current iteration so far.
 	cost time.Duration
 }
@@ -93,7 +95,7 @@ func (n *Node) GetStats() Stats { return n.stats }
 // Start replaces the node's process by one that runs handler. It is for world context.
 func (n *Node) Start(handler transport.Handler) {
 	n.Stop()
-	n.handler, n.timer = handler, 0
+	n.handler, n.timer, n.dueAt = handler, 0, clock.Never
 	n.scheduleWake()
 }
 

@@ -9,6 +9,8 @@ import (
 // Receive handles an opened datagram.
 func (c *Client) Receive(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
 	switch {
+	case isAbandoned(datagram, message):
+		c.config.Endpoint.Counters.DroppedStale++
 	case !message.IsReply && message.FromAcceptor && message.Class == transport.ClassLookup:
 		c.receivePush(now, datagram, message)
 	case !message.IsReply:
@@ -18,6 +20,11 @@ func (c *Client) Receive(now clock.Instant, datagram transport.Datagram, message
 	default:
 		c.receiveServerReply(now, message)
 	}
+}
+
+// isAbandoned reports whether message is a client's request that its sender has repeated or given up by now.
+func isAbandoned(datagram transport.Datagram, message *wire.Message) bool {
+	return datagram.IsStale && !message.IsReply && !message.FromAcceptor
 }
 
 // receivePush acknowledges in a request, because a read-only client may send no reply.

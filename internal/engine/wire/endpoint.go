@@ -19,6 +19,7 @@ type Counters struct {
 	DroppedUnauthenticated uint64 // an unknown key or a wrong tag
 	DroppedMisaddressed    uint64 // for another node, an earlier incarnation or another class
 	DroppedForbidden       uint64 // an operation that the sender's role does not permit, or a denied server
+	DroppedStale           uint64 // a lookup request that has waited in the socket for too long
 }
 
 // OldKeyUse describes the accepted datagrams that had another key than the primary key.

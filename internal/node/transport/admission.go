@@ -15,6 +15,9 @@ const MaxBatchSize = 64
 // and releases are never shed for their age.
 const MaxQueueDelay = 200 * time.Millisecond
 
+// maxStall is the delay of a read above which the datagrams in a socket have waited MaxQueueDelay on average.
+const maxStall = 2 * MaxQueueDelay
+
 // queueCapacities holds the largest number of queued datagrams of each class. Memory is
 // allocated on demand, up to about 1.3 KiB per datagram.
 var queueCapacities = [ClassCount]int{ClassRenewal: 8192, ClassAcquisition: 4096, ClassLookup: 4096}
@@ -32,6 +35,8 @@ type Admission struct {
 	stats  [ClassCount]AdmissionStats
 	// acquisitionStreak counts the acquisition datagrams that have gone ahead of a queued lookup.
 	acquisitionStreak int
+	// isReadingStale is set during a ReadSocket that follows a stall.
+	isReadingStale bool
 }
 
 // AdmissionStats counts the datagrams that one class dropped.
@@ -51,7 +56,21 @@ func (a *Admission) Enqueue(now clock.Instant, datagram Datagram) {
 			return
 		}
 	}
-	queue.push(datagram.From, datagram.Payload, now)
+	queue.push(datagram.From, datagram.Payload, now, a.isReadingStale)
+}
+
+// ReadSocket calls read, which must Enqueue at most maxCount datagrams from the socket of class. stall is the time by
+// which the driver is late for this read.
+//
+// A socket has no monotonic timestamps, so after maxStall all lookups that it holds get Datagram.IsStale.
+func (a *Admission) ReadSocket(class Class, stall time.Duration, read func(maxCount int)) {
+	if class == ClassLookup && stall > maxStall {
+		a.isReadingStale = true
+		read(queueCapacities[class])
+		a.isReadingStale = false
+	} else if a.ShouldRead(class) {
+		read(maxReadsPerIteration)
+	}
 }
 
 // Dequeue removes and returns the next datagram to handle, or false if there is none. The
@@ -104,10 +123,10 @@ func (a *Admission) dequeueUpTo(now clock.Instant, lastClass Class) (Datagram, b
 	}
 	for _, class := range order {
 		for queue := &a.queues[class]; class <= lastClass && queue.length > 0; {
-			from, payload, arrivedAt := queue.pop()
-			if class == ClassRenewal || now.Sub(arrivedAt) <= MaxQueueDelay {
+			from, entry := queue.pop()
+			if class == ClassRenewal || now.Sub(entry.arrivedAt) <= MaxQueueDelay {
 				a.updateStreak(class)
-				return Datagram{Class: class, From: from, Payload: payload}, true
+				return Datagram{Class: class, IsStale: entry.isStale, From: from, Payload: entry.payload}, true
 			}
 			a.stats[class].StaleDrops++
 		}

@@ -35,17 +35,18 @@ type senderQueue struct {
 type queueEntry struct {
 	payload   []byte
 	arrivedAt clock.Instant
+	isStale   bool
 	next      *queueEntry
 }
 
 // push appends a copy of payload to the queue of the sender from.
-func (q *fairQueue) push(from netip.AddrPort, payload []byte, arrivedAt clock.Instant) {
+func (q *fairQueue) push(from netip.AddrPort, payload []byte, arrivedAt clock.Instant, isStale bool) {
 	entry := q.freeEntries
 	if entry == nil {
 		entry = new(queueEntry)
 	}
 	q.freeEntries = entry.next
-	*entry = queueEntry{payload: append(entry.payload[:0], payload...), arrivedAt: arrivedAt}
+	*entry = queueEntry{payload: append(entry.payload[:0], payload...), arrivedAt: arrivedAt, isStale: isStale}
 
 	sender := q.findSender(from)
 	if sender == nil {
@@ -63,10 +64,10 @@ func (q *fairQueue) push(from netip.AddrPort, payload []byte, arrivedAt clock.In
 }
 
 // pop removes the oldest datagram of the next sender. The queue must not be empty.
-func (q *fairQueue) pop() (from netip.AddrPort, payload []byte, arrivedAt clock.Instant) {
+func (q *fairQueue) pop() (from netip.AddrPort, entry *queueEntry) {
 	sender := q.first
 	q.first, sender.next = sender.next, nil
-	entry := q.removeOldest(sender)
+	entry = q.removeOldest(sender)
 	if sender.length > 0 {
 		q.appendSender(sender)
 	} else {
@@ -74,7 +75,7 @@ func (q *fairQueue) pop() (from netip.AddrPort, payload []byte, arrivedAt clock.
 		delete(q.senders, sender.address)
 		sender.next, q.freeSenders = q.freeSenders, sender
 	}
-	return sender.address, entry.payload, entry.arrivedAt
+	return sender.address, entry
 }
 
 // evictFor drops one datagram of the longest sender queue in favour of a new datagram of

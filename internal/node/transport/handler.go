@@ -24,6 +24,8 @@ const (
 // Datagram is one received UDP payload.
 type Datagram struct {
 	Class Class
+	// IsStale tells that the datagram has probably waited in its socket for longer than MaxQueueDelay. See Admission.ReadSocket.
+	IsStale bool
 	// From is the sender's base address.
 	From netip.AddrPort
 	// Payload is valid only until Handler.Receive returns.

@@ -39,10 +39,11 @@ func (w sampleWriter) writeTraffic(stats transport.Stats, decoded wire.Counters)
 			"send_failed":        class.SendDrops,
 		}, "class", classNames[index])
 	}
-	w.writeCounters("rejected_datagrams_total", "Datagrams rejected by authentication or decoding.", "reason", map[string]uint64{
+	w.writeCounters("rejected_datagrams_total", "Datagrams rejected by authentication or decoding, or for their age.", "reason", map[string]uint64{
 		"malformed":       decoded.DroppedMalformed,
 		"unauthenticated": decoded.DroppedUnauthenticated,
 		"misaddressed":    decoded.DroppedMisaddressed,
 		"forbidden":       decoded.DroppedForbidden,
+		"stale":           decoded.DroppedStale,
 	})
 }
