@@ -1,6 +1,6 @@
 # Bug 721: fast failover freezes volumes under a load that plain leases survive
 
-- **Found by:** an independent tester (a model), with the fleet of [bug 720](bug-720-starved-host-collapses.md).
+- **Found by:** an independent tester (a model), with the fleet of [bug 720](../fixed/bug-720-starved-host-collapses.md).
 - **How it showed:** 100 servers needed 0.30 cores with fast failover, and got 0.7 times that. Two runs had 143,000 and 230,000 frozen
   volume-seconds, and lost 4,604 and 9,697 leases. Plain leases lost none at 0.19 cores. Most of the harm is suspension, not loss.
 - **Test:** `TestUnreportedStarvedHolderKeepsServing`.

@@ -1,0 +1,82 @@
+package lookup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+)
+
+// addWatchedServer returns a server that holds the volume with index, which the VM watches.
+func (c *relayedCell) addWatchedServer(index int) *testbed.Server {
+	server := c.AddServer(string(rune('c' + index)))
+	c.vm.Watch(server.Hold(testbed.MakeVolume(index)).Volume)
+	return server
+}
+
+func TestLateHeartbeatGetsReport(t *testing.T) {
+	c := newRelayedCell(t)
+	slow := c.addWatchedServer(2)
+	slow.Watch(volume)
+	c.RunFor(4 * renewInterval)
+	c.delayPackets(func(packet testbed.Packet) bool {
+		return from(slow)(packet) && withKind(wire.KindRelayHeartbeat)(packet)
+	}, 2*timing.RoundTimeout, false)
+	questions := c.Capture(from(slow), withKind(wire.KindConfirm, wire.KindPoll))
+	if c.RunFor(6 * renewInterval); len(questions.Packets) > 0 {
+		t.Errorf("the slow server has sent %d questions and polls, expected 0", len(questions.Packets))
+	}
+}
+
+func TestHolderKeepsRelayWhoseRoundIsProlonged(t *testing.T) {
+	c := newRelayedCell(t)
+	var slowServers []*testbed.Server
+	for index := range 4 {
+		slowServers = append(slowServers, c.addWatchedServer(2+index))
+	}
+	c.RunFor(4 * renewInterval)
+	for index, slow := range slowServers {
+		c.delayPackets(func(packet testbed.Packet) bool {
+			return from(slow)(packet) && withKind(wire.KindRelayHeartbeat)(packet)
+		}, time.Duration(1+index)*timing.RoundTimeout*9/10, false)
+	}
+	polls := c.Capture(from(c.a), withKind(wire.KindPoll), func(packet testbed.Packet) bool { return !to(c.relay)(packet) })
+	for range 4 * renewInterval / timing.HedgeDelay {
+		c.a.Engine.RequestMapVersion(c.a.Host().Now(), c.relay.GetID()) // Timely answers keep the round trip short.
+		c.RunFor(timing.HedgeDelay)
+	}
+	if len(polls.Packets) > 0 {
+		t.Errorf("a has sent %d polls to other relays, expected 0", len(polls.Packets))
+	}
+}
+
+// countQuestionsAfterStall returns the number of holders that a watcher asks right after it has missed its reports.
+func countQuestionsAfterStall(t *testing.T, hasLease bool) int {
+	c := newRelayedCell(t)
+	if hasLease {
+		c.b.Hold(testbed.MakeVolume(100))
+	}
+	for index := range 8 {
+		c.addWatchedServer(2 + index)
+		c.b.Watch(testbed.MakeVolume(2 + index))
+	}
+	c.RunFor(4 * renewInterval)
+	c.Block(to(c.b), withKind(wire.KindReport))
+	c.b.Host().Pause(false)
+	c.RunFor(2 * renewInterval)
+	questions := c.Capture(from(c.b), withKind(wire.KindConfirm))
+	c.b.Host().Resume()
+	c.RunFor(timing.MinLossTimeout / 2)
+	return len(questions.Packets)
+}
+
+func TestWatchesOfStalledServerYield(t *testing.T) {
+	if count := countQuestionsAfterStall(t, true); count > 1 {
+		t.Errorf("a stalled server has asked %d holders at once, expected at most 1", count)
+	}
+	if count := countQuestionsAfterStall(t, false); count < 8 {
+		t.Errorf("a stalled client without a lease has asked %d holders at once, expected 8", count)
+	}
+}
