@@ -98,7 +98,7 @@ func TestWaitUntilValidReturnsWithoutResumption(t *testing.T) {
 	<-isBlocked
 	f.waitUntil("the deadline has passed", func() bool { return !lease.IsValid() })
 	time.AfterFunc(5*time.Millisecond, func() { close(isWaiting) })
-	// In a hold-down, which the load of other tests can cause, the deadline is the lease's end.
+	// In a hold-down, which the load of other tests can cause, the deadline can be the lease's end.
 	if err := lease.WaitUntilValid(f.ctx); err != nil && lease.IsHeld() {
 		t.Errorf("WaitUntilValid returned error %v, and IsValid() = %t", err, lease.IsValid())
 	}
@@ -133,7 +133,7 @@ func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
 func (f *fixture) suspendLease(filter *faultFilter, client *volease.Client, lease *volease.Lease) (resume func()) {
 	f.t.Helper()
 	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
-	// The timeout outlasts hold-downs (F13) because of the other tests' load.
+	// The timeout outlasts hold-downs (F14) because of the other tests' load.
 	testenv.WaitUntil(f.t, 3*waitTimeout, "all members have renewed the lease, and it rests on the liveness lease", func() bool {
 		stats, now := client.Stats(), client.Now()
 		isMonitored := stats.Failover.State == liveness.StateMonitored && lease.Validity().FixedUntil < now

@@ -152,8 +152,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [907](bugs/open/bug-907-failed-write-to-hole.md)
 - **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
-  [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
-  [885](bugs/open/bug-885-hold-down-outlasts-load.md)
+  [723](bugs/open/bug-723-large-move-ends-leases.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -410,6 +409,8 @@ the history of expirations.
   [742](bugs/fixed/bug-742-suspension-outlasts-stall.md), [743](bugs/fixed/bug-743-short-partition-on-long-link.md),
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
+- **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
+  [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
   [752](bugs/fixed/bug-752-reused-address-blocks-replacement.md),

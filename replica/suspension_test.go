@@ -67,7 +67,7 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 
 // waitUntilMonitored returns just after a full renewal with monitored requests at all members. The first full renewal can omit
 // the reserve (R12), without which the term cannot resume once the monitor has stopped. The load of other tests can cause
-// fallbacks and hold-downs (F13), in which no partition suspends the term, so the timeout outlasts those tests.
+// fallbacks and hold-downs (F14), which postpone a suspension, so the timeout outlasts those tests.
 func (s *suspendableTerm) waitUntilMonitored() {
 	s.a.t.Helper()
 	unsuitableCount := uint64(1)

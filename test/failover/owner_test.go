@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -166,25 +167,80 @@ func TestHolderThatOnlyTransmitsStopsBeforeItIsReported(t *testing.T) {
 	})
 }
 
+// cutOffFromFormerMonitor makes the holder select another monitor, which is then all that it reaches, until the standby holds.
+func (p *pair) cutOffFromFormerMonitor(former *testbed.Acceptor) {
+	p.t.Helper()
+	moved, err := p.Map.DeriveNext(func(next *placement.Map) {
+		index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
+		next.Acceptors[index].Location = holderLocation
+	})
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.Block(involving(p.holder), outsideLivenessLayer)
+	p.Block(from(p.holder), to(former))
+	p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+	p.waitForTakeover()
+	if p.findMonitor() == former {
+		p.t.Fatal("the holder has kept a monitor in its own rack")
+	}
+	p.RunFor(time.Second)
+}
+
 func TestReportOfFormerMonitorFallsIntoLapse(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
 		p.startTerm()
-		former := p.findMonitor()
-		moved, err := p.Map.DeriveNext(func(next *placement.Map) {
-			index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
-			next.Acceptors[index].Location = holderLocation
-		})
-		if err != nil {
-			p.t.Fatal(err)
-		}
-		p.Block(involving(p.holder), outsideLivenessLayer)
-		p.Block(from(p.holder), to(former))
-		p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+		p.cutOffFromFormerMonitor(p.findMonitor())
+	})
+}
+
+// raiseTimeout pauses the holder once, after which its liveness lease is at least 200 ms longer than usual.
+func (p *pair) raiseTimeout() {
+	p.t.Helper()
+	p.holder.Host().Pause(false)
+	p.RunFor(330 * time.Millisecond)
+	p.holder.Host().Resume()
+	p.RunFor(5 * time.Millisecond)
+	const minTimeLeft = failoverTimeout + 200*time.Millisecond
+	if timeLeft := p.holder.Engine.GetLiveness().Deadline.Sub(p.holder.Host().Now()); timeLeft < minTimeLeft {
+		p.t.Fatalf("the liveness lease has %s left, expected at least %s", timeLeft, minTimeLeft)
+	}
+}
+
+func TestLateHolderStopsBeforeItIsReported(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.raiseTimeout()
+		p.RunFor(timing.BeaconPeriod)
+		p.Block(involving(p.holder))
 		p.waitForTakeover()
-		if p.findMonitor() == former {
-			p.t.Fatal("the holder has kept a monitor in its own rack")
-		}
-		p.RunFor(time.Second)
+	})
+}
+
+func TestLateHolderLeavesGapUntilLongestTimeout(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		former := p.findMonitor()
+		p.raiseTimeout()
+		p.cutOffFromFormerMonitor(former)
+	})
+}
+
+// The new process of the monitor gets only a duplicate of a beacon from before the timeout rose.
+func TestRestartedMonitorWaitsForLongestTimeout(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.Block(involving(p.holder), outsideLivenessLayer)
+		beacons := p.Capture(from(p.holder), withKind(wire.KindBeacon))
+		monitor := p.findMonitor()
+		beacons.Remove()
+		p.raiseTimeout()
+		monitor.Restart()
+		beacons.Deliver()
+		p.RunFor(time.Millisecond)
+		p.holder.Host().Pause(false)
+		p.RunUntilTrue("the standby holds", timing.MaxFailoverTimeout+takeoverTimeout/2, p.waiting.IsHeld)
+		p.holder.Host().Resume()
 	})
 }
 

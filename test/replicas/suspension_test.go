@@ -73,7 +73,7 @@ func (d *deployment) cutOffNode(n *node, networks ...string) undoFunc {
 	return d.dropPackets(rules)
 }
 
-// waitUntilMonitored waits for the end of any fallback or hold-down of n, in which no fault suspends its term (F8, F13).
+// waitUntilMonitored waits for the end of any fallback or hold-down of n, which postpones a suspension (F8, F14).
 func (d *deployment) waitUntilMonitored(n *node) {
 	testenv.WaitUntil(d.t, 2*timeout, n.name+" has fast failover", func() bool {
 		output, _ := exec.Command(d.voleaseBinary, "status", "--json", "--config", d.getPath("cluster/admin.yaml")).Output() // The output is judged.

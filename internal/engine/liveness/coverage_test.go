@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -59,8 +58,8 @@ func TestFallbackShowsCoverageOnlyUntilHorizon(t *testing.T) {
 	sentAt := f.now
 	f.accept(s, wire.CoverageFallback, sentAt, 0, 1)
 	f.requireDeadline(s, f.horizon)
-	f.beginHoldDown(f.now)
-	f.requireDeadline(s, min(f.overload.heldDownUntil.Add(timing.RejoinPeriod), paxoslease.ComputeSupport(sentAt, hold)))
+	f.runFor(3 * hold)
+	f.requireDeadline(s, paxoslease.ComputeSupport(sentAt, hold))
 }
 
 // An acceptor of an earlier release echoes no coverage, and never expires records early.

@@ -49,7 +49,6 @@ type fixture struct {
 	// replyTemplate has the flags and the values of the monitor's replies.
 	replyTemplate wire.Entry
 	hasProbe      bool
-	nextTickAt    clock.Instant
 
 	probeCount, restoreCount int
 	revokedAt                []clock.Instant
@@ -72,7 +71,7 @@ func buildMap(t *testing.T, firstIndex int) *placement.Map {
 // newFixture returns an owner that has been monitored for a second, and whose latest beacon has just been answered.
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	f := &fixture{t: t, now: clock.Instant(time.Hour), clusterMap: buildMap(t, 0), nextTickAt: clock.Never}
+	f := &fixture{t: t, now: clock.Instant(time.Hour), clusterMap: buildMap(t, 0)}
 	f.keys = keyring.Generate(f.clusterMap.ClusterID)
 	endpoint := wire.NewEndpoint(wire.Identity{Sender: paxoslease.Owner{1}}, f.keys, sendFunc(f.recordDatagram))
 	f.Tracker = NewTracker(Config{Timeout: timeout, Endpoint: endpoint, Map: f.clusterMap, Location: ownLocation, Seed: 1, Listener: f})
@@ -99,7 +98,7 @@ func (f *fixture) deliverReply(beacon sentEntry) {
 		message.Parse(datagram.Payload)
 	}))
 	entry := f.replyTemplate
-	entry.Kind, entry.Duration = wire.KindBeaconReply, timeout
+	entry.Kind, entry.Duration = wire.KindBeaconReply, beacon.entry.Duration
 	entry.Counter += uint64((time.Duration(beacon.SentAt) % timing.BeaconPeriod).Microseconds())
 	batch := endpoint.BeginReply(transport.Datagram{}, &beacon.Header)
 	batch.Append(&entry)
@@ -175,7 +174,6 @@ func (*fixture) OnReported()                        {}
 func (*fixture) CountSuspensions() uint64           { return 0 }
 func (f *fixture) RestoreCoverage()                 { f.restoreCount++ }
 func (f *fixture) RevokeCoverage(now clock.Instant) { f.revokedAt = append(f.revokedAt, now) }
-func (f *fixture) FindNextTick() clock.Instant      { return f.nextTickAt }
 
 func (f *fixture) ProbeAcceptors(clock.Instant) {
 	f.probeCount++

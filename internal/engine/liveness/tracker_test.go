@@ -164,101 +164,72 @@ func TestChangeOfMonitorLeavesGap(t *testing.T) {
 	}
 }
 
-// causeHoldDown pauses the owner repeatedly, and returns the number of pauses.
-func (f *fixture) causeHoldDown() (pauseCount int) {
-	for ; f.state != StateHoldDown && pauseCount < 10; pauseCount++ {
-		f.pause(300 * millisecond)
-		f.runFor(200 * millisecond)
-	}
-	f.requireState(StateHoldDown)
-	return pauseCount
+// delayBeacon lets the next periodic beacon leave delay after its time.
+func (f *fixture) delayBeacon(delay time.Duration) {
+	f.pause(f.beacons.dueAt.Add(delay).Sub(f.now))
+	f.runFor(millisecond)
 }
 
-func TestOnlyRecurringPausesBeginHoldDown(t *testing.T) {
-	f := newFixture(t)
-	for range 20 {
-		f.pause(300 * millisecond)
-		f.runFor(4 * time.Second)
-	}
-	f.requireState(StateMonitored)
-	if count := f.causeHoldDown(); count != maxIncidentCount+1 {
-		t.Errorf("the hold-down began after %d pauses", count)
-	}
-	f.requireCoverage(wire.CoverageFallback)
-	f.runFor(timing.MinHoldDown - time.Second)
-	if last := f.getLastSent().entry; last.Kind != wire.KindDeregister || last.Duration < timing.MinHoldDown || f.horizon.Sub(f.now) < timing.RejoinPeriod {
-		t.Errorf("the last entry is %q and the horizon %d, expected a deregistration and a distant horizon", &last, f.horizon)
-	}
-}
-
-func TestOwnerRejoinsAndRevokesAfterItsDeadlines(t *testing.T) {
-	f := newFixture(t)
-	f.causeHoldDown()
-	horizon := f.horizon
-	f.runUntilState(StateFallback, 2*timing.MinHoldDown)
-	f.requireCoverage(wire.CoverageFallback)
-	f.runUntilState(StateMonitored, timing.RejoinPeriod+timing.BeaconPeriod)
-	if len(f.revokedAt) != 1 || f.revokedAt[0] < horizon {
-		t.Errorf("got revocations at %v, expected one after the hold-down's horizon %d", f.revokedAt, horizon)
+func TestTimeoutFollowsDelays(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		delays          []time.Duration
+		expectedTimeout time.Duration
+		expectedState   State
+	}{
+		"on time":          {[]time.Duration{timing.MaxBeaconDelay}, timeout, StateMonitored},
+		"one pause":        {[]time.Duration{300 * millisecond}, timeout + 300*millisecond, StateMonitored},
+		"two late beacons": {[]time.Duration{30 * millisecond, 30 * millisecond}, timing.StarvationPeriod - timing.BeaconPeriod, StateHoldDown},
+		"a rising delay":   {[]time.Duration{30 * millisecond, 30 * millisecond, time.Second}, timeout + delayFactor*time.Second, StateHoldDown},
+		"beyond the limit": {[]time.Duration{30 * millisecond, 30 * millisecond, 2 * time.Second}, timing.MaxFailoverTimeout, StateHoldDown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, delay := range testCase.delays {
+				f.delayBeacon(delay)
+			}
+			beacon, status := f.getLastSent().entry, f.GetStatus(f.now)
+			if beacon.Duration != testCase.expectedTimeout || status.State != testCase.expectedState {
+				t.Errorf("the timeout is %s in state %s, expected %s in %s", beacon.Duration, status.State, testCase.expectedTimeout, testCase.expectedState)
+			}
+			f.runFor(testCase.expectedTimeout)
+			beacon, status = f.getLastSent().entry, f.GetStatus(f.now)
+			if beacon.Duration != timeout || beacon.Flags != 0 || status.State != StateMonitored || status.Fallbacks+status.Lapses != 0 {
+				t.Errorf("the last beacon is %q and the status %+v, expected the failover timeout, no fallback and no lapse", &beacon, status)
+			}
+		})
 	}
 }
 
-func TestHoldDownsGrowWhileMonitorsFailAndThenShrink(t *testing.T) {
+func TestLastingLatenessShedsBeacons(t *testing.T) {
 	f := newFixture(t)
-	f.isMonitorDown = true
-	f.runUntilState(StateHoldDown, 10*time.Second)
-	for _, seconds := range []int{5, 10, 20, 20} {
-		backoff := time.Duration(seconds) * time.Second
-		if duration := f.runUntilState(StateFallback, 2*backoff); duration < backoff {
-			t.Errorf("the hold-down lasted %s, expected at least %d s", duration, seconds)
+	start, first := f.now, len(f.sent)
+	for f.now.Sub(start) < 10*time.Second {
+		f.delayBeacon(2 * timing.MaxBeaconDelay)
+	}
+	if count, status := len(f.sent)-first, f.GetStatus(f.now); count > 25 || status.HoldDowns != 1 || status.Fallbacks+status.Lapses != 0 {
+		t.Errorf("got %d beacons and the status %+v, expected at most 25 in one hold-down", count, status)
+	}
+	f.runFor(timing.StarvationPeriod)
+	for index, beacon := range f.sent[first+1:] {
+		former := f.sent[first+index]
+		maxInterval := timing.BeaconPeriod + 2*timing.MaxBeaconDelay
+		if former.entry.Flags.Has(wire.FlagHeldDown) {
+			maxInterval += former.entry.Duration / 3
 		}
-		f.runUntilState(StateHoldDown, timing.MonitorTimeout+timeout)
+		if beacon.SentAt.Sub(former.SentAt) > maxInterval || beacon.SentAt.Add(beacon.entry.Duration) < former.SentAt.Add(former.entry.Duration) {
+			t.Errorf("the beacon %q follows %q after %s", &beacon.entry, &former.entry, beacon.SentAt.Sub(former.SentAt))
+		}
 	}
-	f.isMonitorDown = false
-	f.runFor(5 * time.Minute)
-	f.causeHoldDown()
-	f.runUntilState(StateFallback, 2*timing.MinHoldDown)
 }
 
 func TestLateBeaconIsFlagged(t *testing.T) {
 	f := newFixture(t)
 	for _, delay := range []time.Duration{timing.MaxBeaconDelay, timing.MaxBeaconDelay + millisecond} {
-		f.pause(f.beacons.dueAt.Add(delay).Sub(f.now))
-		f.runFor(millisecond)
+		f.delayBeacon(delay)
 		if isLate := f.getLastSent().entry.Flags.Has(wire.FlagLate); isLate != (delay > timing.MaxBeaconDelay) {
 			t.Errorf("FlagLate is %t after a delay of %s", isLate, delay)
 		}
 	}
-}
-
-func TestRequestedHoldDownWaitsForTick(t *testing.T) {
-	f := newFixture(t)
-	f.replyTemplate.Flags, f.nextTickAt = wire.FlagShedLoad, f.now.Add(2*time.Second+7*millisecond)
-	f.runUntilState(StateHoldDown, 3*time.Second)
-	if f.enteredAt != f.nextTickAt {
-		t.Errorf("the hold-down began %s before the tick", f.nextTickAt.Sub(f.enteredAt))
-	}
-}
-
-func TestLastingLatenessBeginsHoldDown(t *testing.T) {
-	f := newFixture(t)
-	f.nextTickAt = f.now
-	start := f.now
-	for f.state != StateHoldDown && f.now.Sub(start) < 2*timing.ShedDelay {
-		f.pause(f.beacons.dueAt.Add(2 * timing.MaxBeaconDelay).Sub(f.now))
-		f.runFor(millisecond)
-	}
-	if f.requireState(StateHoldDown); f.now.Sub(start) < timing.ShedDelay {
-		t.Errorf("the hold-down began after only %s", f.now.Sub(start))
-	}
-}
-
-func TestRequestedHoldDownReplacesFallback(t *testing.T) {
-	f := newFixture(t)
-	f.replyTemplate.Flags, f.nextTickAt = wire.FlagShedLoad, f.now.Add(3*time.Second)
-	f.runFor(timing.BeaconPeriod)
-	f.isMonitorDown = true
-	f.runUntilState(StateHoldDown, timeout)
 }
 
 func TestOnlyIdleOwnerDeregisters(t *testing.T) {

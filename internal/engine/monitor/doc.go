@@ -1,6 +1,6 @@
-// Package monitor grants liveness leases to owners, and reports their lapses to the members of all cells (F3, F9, F11
-// and F13 in docs/design/failover.md). It runs inside every acceptor, needs no session and no restart wait, and has no I/O,
-// goroutines or clock.
+// Package monitor grants liveness leases to owners, and reports their lapses to the members of all cells (F3, F9, F11,
+// F13 and F14 in docs/design/failover.md). It runs inside every acceptor, needs no session, answers during the restart wait,
+// and has no I/O, goroutines or clock.
 //
 // Guarantees:
 //   - A report (owner, t) is true: that owner has no liveness lease at some instant from t on, on its own clock, and
@@ -9,7 +9,8 @@
 //   - A report is retransmitted to each member until that acknowledges it, or the owner recovers,
 //     deregisters or is forgotten.
 //
-// It assumes that clock rates are within 1%, and that an owner uses one failover timeout and one monitor at a time (F1).
+// It assumes that clock rates are within 1%, and that an owner uses one monitor at a time (F1). No timeout of an owner may
+// end before an earlier one (F14).
 //
 // Caller's duties: call Configure first, pass every opened datagram of wire.LayerLiveness to Receive, and call Advance
 // after any other call and at the instant that it returns.

@@ -138,8 +138,8 @@ func (f *fixture) sendBeacon(index int, sentAt clock.Instant, coverage wire.Cove
 		wire.Entry{Kind: wire.KindBeacon, Duration: failoverTimeout, Value: uint64(index % 10)})
 }
 
-func (f *fixture) deregister(index int, holdDown time.Duration) {
-	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister, Duration: holdDown})
+func (f *fixture) deregister(index int) {
+	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister})
 }
 
 // runOwners sends the beacons of those of 40 owners that satisfy isAlive.
@@ -221,7 +221,7 @@ func TestDeregisteredOwnerIsNotReported(t *testing.T) {
 	sentAt := f.now
 	f.sendBeacon(0, sentAt, wire.CoveragePlain)
 	f.runFor(beaconInterval)
-	f.deregister(0, timing.MinHoldDown)
+	f.deregister(0)
 	f.sendBeacon(0, sentAt+1, wire.CoveragePlain)
 	f.runFor(20 * time.Second)
 	f.requireLapseCount(0)
@@ -269,20 +269,40 @@ func TestMassSilenceIsNotReported(t *testing.T) {
 	f.requireLapseCount(1)
 }
 
-func TestOverloadHoldsDownReports(t *testing.T) {
-	const longHoldDown = 15 * time.Second // It exceeds the retention of a silent owner.
-	for holdDown, expectedCount := range map[time.Duration]int{longHoldDown: 0, 0: 1} {
-		f := newFixture(t)
-		f.runOwners(time.Second, selectAll)
-		for index := range 12 {
-			f.deregister(index, holdDown)
+// runHeldDownOwners is runOwners for the owners that satisfy isAlive, of which those that satisfy isHeldDown send a late beacon every 600 ms.
+func (f *fixture) runHeldDownOwners(duration time.Duration, isHeldDown, isAlive func(index int) bool) {
+	const period = 6 * beaconInterval
+	for range duration / period {
+		for index := range 40 {
+			if isHeldDown(index) {
+				f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
+					wire.Entry{Kind: wire.KindBeacon, Flags: wire.FlagLate | wire.FlagHeldDown, Duration: 6 * failoverTimeout, Value: uint64(index % 10)})
+			}
 		}
-		isAlive := func(index int) bool { return index > 12 }
-		f.runOwners(longHoldDown-2*time.Second, func(index int) bool { return index >= 12 })
-		f.runOwners(2*time.Second, isAlive)
-		f.requireLapseCount(expectedCount)
-		f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
-		f.requireLapseCount(1)
+		f.runOwners(period, func(index int) bool { return isAlive(index) && !isHeldDown(index) })
+	}
+}
+
+// The owners of the racks 0 to 2 hold down, and owner 15 falls silent.
+func TestOverloadHoldsDownReports(t *testing.T) {
+	f := newFixture(t)
+	isHeldDown, isAlive := func(index int) bool { return index%10 < 3 }, func(index int) bool { return index != 15 }
+	f.runHeldDownOwners(3*time.Second, isHeldDown, selectAll)
+	if status := f.monitor.GetStatus(f.now); status.OverdueCount != 0 {
+		t.Errorf("%d owners are overdue, expected 0", status.OverdueCount)
+	}
+	f.runHeldDownOwners(3*time.Second, isHeldDown, isAlive)
+	f.requireLapseCount(0)
+	f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
+	f.requireLapseCount(1)
+}
+
+func TestOwnerOfEarlierReleaseIsAnsweredAndReported(t *testing.T) {
+	f := newFixture(t)
+	f.sendAs(wire.Identity{Sender: makeOwner(0)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindFixedBeacon, Duration: failoverTimeout})
+	f.runFor(failoverTimeout + beaconInterval)
+	if f.requireLapseCount(1); len(f.replies) != 1 {
+		t.Errorf("got %d replies, expected 1", len(f.replies))
 	}
 }
 
@@ -317,7 +337,7 @@ func TestReportIsRetransmittedUntilAcknowledgedOrWithdrawn(t *testing.T) {
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
 	f.runFor(5 * time.Second)
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
-	f.deregister(1, 0)
+	f.deregister(1)
 	late.isUnreachable = false
 	f.runFor(timing.MaxReportTimeout + time.Millisecond)
 	if len(late.lapses) != 1 || late.lapses[0].owner != makeOwner(0) {
@@ -365,7 +385,7 @@ func TestOwnersAreBounded(t *testing.T) {
 }
 
 // runLateOwners is runOwners for all owners but the first, with wire.FlagLate on the beacons of those that satisfy isLate.
-func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) bool) (isToldToShed bool) {
+func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) bool) {
 	for range duration / beaconInterval {
 		for index := 1; index < 40; index++ {
 			f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
@@ -373,31 +393,15 @@ func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) b
 		}
 		f.runFor(beaconInterval)
 	}
-	return f.replies[len(f.replies)-1].Flags.Has(wire.FlagShedLoad)
 }
 
-func TestSaturationHoldsDownReportsAndThenShedsLoad(t *testing.T) {
+func TestSaturationHoldsDownReports(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	isLate := func(index int) bool { return index%3 == 0 }
-	if f.runLateOwners(timing.ShedDelay-beaconInterval, isLate) || !f.runLateOwners(4*beaconInterval, isLate) {
-		t.Error("expected wire.FlagShedLoad from timing.ShedDelay on")
-	}
+	f.runLateOwners(1300*time.Millisecond, func(index int) bool { return index%3 == 0 })
 	f.requireLapseCount(0)
-	if f.runLateOwners(2*time.Second, func(int) bool { return false }) {
-		t.Error("got wire.FlagShedLoad after the end of the saturation")
-	}
+	f.runLateOwners(2*time.Second, func(int) bool { return false })
 	f.requireLapseCount(1)
-}
-
-func TestOwnerWithoutLateBeaconShedsNoLoad(t *testing.T) {
-	f := newFixture(t)
-	f.runLateOwners(2*timing.ShedDelay, func(index int) bool { return index%10 < 5 })
-	for offset, reply := range f.replies[len(f.replies)-39:] {
-		if index := offset + 1; reply.Flags.Has(wire.FlagShedLoad) != (index%10 < 5) {
-			t.Errorf("the reply to owner %d has the flags %b, expected wire.FlagShedLoad only for a late owner", index, reply.Flags)
-		}
-	}
 }
 
 // The racks 5 to 9 are late. The four owners of rack 0 are silent, and three of the four of rack 1.
@@ -473,21 +477,10 @@ func TestOwnLatenessDelaysReport(t *testing.T) {
 func TestStarvedOwnerOfRackWithHoldDownsIsNotReported(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	f.deregister(10, timing.MinHoldDown)
-	f.deregister(20, timing.MinHoldDown)
-	f.runOwners(2*time.Second, func(index int) bool { return index%10 != 0 })
-	f.runOwners(2*time.Second, func(index int) bool { return index != 10 && index != 20 })
+	isHeldDown := func(index int) bool { return index == 10 || index == 20 }
+	f.runHeldDownOwners(2*time.Second, isHeldDown, func(index int) bool { return index%10 != 0 })
+	f.runHeldDownOwners(2*time.Second, isHeldDown, selectAll)
 	f.requireLapseCount(0)
-}
-
-func TestOneStallOfAllOwnersShedsNoLoad(t *testing.T) {
-	f := newFixture(t)
-	f.runLateOwners(beaconInterval, selectAll)
-	for range 20 {
-		if f.runLateOwners(beaconInterval, func(int) bool { return false }) {
-			t.Fatal("got wire.FlagShedLoad")
-		}
-	}
 }
 
 func TestOnlyQueueThatDelaysMostBeaconsHoldsDownReports(t *testing.T) {

@@ -42,8 +42,8 @@ type owner struct {
 	lapsedAt, dueAt clock.Instant
 	// queueDelay is how much longer its newest datagram was in transit than the earlier ones.
 	queueDelay time.Duration
-	// heldDownUntil is the end of the hold-down that its last deregistration has announced.
-	heldDownUntil clock.Instant
+	// announcedDelay is how much later than usual its next beacon may arrive (F14).
+	announcedDelay time.Duration
 	// lateAt has the arrivals of its last late beacons, the newest first, or 0.
 	lateAt [minSymptomCount]clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
@@ -86,8 +86,12 @@ func (o *owner) countLateBeacons(now clock.Instant, period time.Duration) int {
 }
 
 // observeBeacon restarts the timer (F3). Once timeout has passed on this clock, the owner's has passed lapsedAt.
-func (o *owner) observeBeacon(now clock.Instant, timeout time.Duration) {
-	o.state = stateLive
+func (o *owner) observeBeacon(now clock.Instant, beacon *wire.Entry) {
+	timeout := beacon.Duration
+	o.state, o.announcedDelay = stateLive, 0
+	if beacon.Flags.Has(wire.FlagHeldDown) {
+		o.announcedDelay = timeout / 3
+	}
 	o.lapsedAt = paxoslease.ComputeSupport(o.sentAt, timeout)
 	o.dueAt = now.Add(timeout)
 }
@@ -105,9 +109,9 @@ func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
 	o.lapsedAt = o.sentAt
 }
 
-// observeDeregistration stops the timer (F13).
-func (o *owner) observeDeregistration(now clock.Instant, holdDown time.Duration) {
-	o.state, o.queueDelay, o.heldDownUntil = stateDeregistered, 0, now.Add(holdDown)
+// observeDeregistration stops the timer.
+func (o *owner) observeDeregistration() {
+	o.state, o.queueDelay = stateDeregistered, 0
 	o.dueAt = clock.Never
 }
 
@@ -122,7 +126,7 @@ func (o *owner) isDeregistered() bool { return o.state == stateDeregistered }
 
 // isOverdue is the sign of a mass silence (F9).
 func (o *owner) isOverdue(now clock.Instant) bool {
-	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay)
+	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay+o.announcedDelay)
 }
 
 // isReplaced reports whether o is overdue, and has been silent since before its successor started. Its
@@ -144,9 +148,4 @@ func (s *server) markPredecessor(now clock.Instant, owners []*owner) {
 	if predecessor != nil {
 		predecessor.replacedAt = now
 	}
-}
-
-// isHeldDown is the sign of an overload (F13).
-func (o *owner) isHeldDown(now clock.Instant) bool {
-	return o.isDeregistered() && now < o.heldDownUntil
 }

@@ -47,8 +47,6 @@ type Counters struct {
 	LateBeacons uint64
 	// RefusedBeacons came from further owners at MaxOwners.
 	RefusedBeacons uint64
-	// Deregistrations counts those because of overload (F13).
-	Deregistrations uint64
 	// Reports counts the lapses that this monitor has reported, and ReportDatagrams what their delivery took.
 	Reports, ReportDatagrams uint64
 	HoldDowns                uint64
@@ -70,7 +68,7 @@ func (m *Monitor) GetStatus(now clock.Instant) Status {
 		counts.add(now, o)
 	}
 	status := Status{
-		OwnerCount: counts.total - counts.overdue - counts.heldDown, OverdueCount: counts.overdue,
+		OwnerCount: counts.total - counts.overdue, OverdueCount: counts.overdue,
 		IsHoldingDown: m.isHoldingDown(now), Counters: m.counters,
 	}
 	status.Counters.ReportDatagrams = m.reporter.datagramCount

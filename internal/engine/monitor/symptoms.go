@@ -8,48 +8,46 @@ import (
 // maxUnrelatedFailureCount is the number of owners whose symptoms are never taken to have a common cause.
 const maxUnrelatedFailureCount = 2
 
-// minSymptomCount is the number of late beacons and hold-downs that shows the overload of an owner or a rack. One pause causes one.
+// minSymptomCount is the number of late beacons that shows the overload of an owner or a rack. One pause causes one.
 const minSymptomCount = 2
 
 // minCrashLoopCount is the number of replaced owners with one name that shows a crash loop. One restart causes one.
 const minCrashLoopCount = 2
 
 // conditionCounts counts the registered owners of one rack, or of all, by their condition.
-type conditionCounts struct{ total, overdue, heldDown, late int }
+type conditionCounts struct{ total, overdue, late int }
 
 func (c *conditionCounts) add(now clock.Instant, o *owner) {
 	switch {
 	case o.isOverdue(now):
 		c.overdue++
-	case o.isHeldDown(now):
-		c.heldDown++
 	case o.isDeregistered():
 		return
-	case o.countLateBeacons(now, timing.LatenessPeriod) > 0:
+	case o.countLateBeacons(now, timing.LatenessPeriod+o.announcedDelay) > 0:
 		c.late++
 	}
 	c.total++
 }
 
 func (c conditionCounts) subtract(other conditionCounts) conditionCounts {
-	return conditionCounts{c.total - other.total, c.overdue - other.overdue, c.heldDown - other.heldDown, c.late - other.late}
+	return conditionCounts{c.total - other.total, c.overdue - other.overdue, c.late - other.late}
 }
 
 // isMostlySilent reports whether more than half of the owners send no beacons (F9).
 func (c conditionCounts) isMostlySilent() bool {
-	return c.overdue+c.heldDown > max(maxUnrelatedFailureCount, c.total/2)
+	return c.overdue > max(maxUnrelatedFailureCount, c.total/2)
 }
 
-// isSaturated reports whether more than a quarter of the owners outside a hold-down, and more than one, are late or
+// isSaturated reports whether more than a quarter of the owners, and more than one, are late or
 // overdue. Failures cause no late beacon, so one must be late (F13).
 func (c conditionCounts) isSaturated() bool {
-	return c.late > 0 && c.late+c.overdue > max(1, (c.total-c.heldDown)/4)
+	return c.late > 0 && c.late+c.overdue > max(1, c.total/4)
 }
 
-// isOverloaded reports whether more than an eighth of the owners, and more than two, are late or hold down. That is
+// isOverloaded reports whether more than an eighth of the owners, and more than two, are late. That is
 // enough for a scheduler to starve a further one (F13).
 func (c conditionCounts) isOverloaded() bool {
-	return c.isSaturated() || c.late+c.heldDown > max(maxUnrelatedFailureCount, c.total/8)
+	return c.isSaturated() || c.late > max(maxUnrelatedFailureCount, c.total/8)
 }
 
 // hasFailed reports whether all owners of a rack are overdue. Saturated CPUs that several racks share starve single
@@ -61,7 +59,7 @@ func (c conditionCounts) hasFailed() bool {
 // rackSymptoms describes a monitor's owners in one rack.
 type rackSymptoms struct {
 	conditionCounts
-	// symptomCount counts their hold-downs and recent late beacons. A failure causes neither, whereas servers that share
+	// symptomCount counts their recent late beacons. A failure causes none, whereas servers that share
 	// CPUs or an uplink are late before one of them is silent for a whole timeout (F13).
 	symptomCount int
 }
@@ -93,9 +91,6 @@ func (s *symptoms) update(now clock.Instant, owners []*owner) {
 		s.all.add(now, o)
 		rack.add(now, o)
 		rack.symptomCount += o.countLateBeacons(now, timing.LatenessPeriod+timing.ReportHoldDown)
-		if o.isHeldDown(now) {
-			rack.symptomCount++
-		}
 		s.racks[o.rack.hash] = rack
 	}
 }
@@ -108,5 +103,5 @@ func (s *symptoms) hasCommonCause(isWidespread func(conditionCounts) bool) bool 
 			return false
 		}
 	}
-	return s.all.overdue+s.all.heldDown+s.all.late > maxUnrelatedFailureCount
+	return s.all.overdue+s.all.late > maxUnrelatedFailureCount
 }

@@ -134,7 +134,6 @@ func (f *failover) OnLeaseDeadline(deadline clock.Instant) {
 func (f *failover) UpdateValidity(now clock.Instant) { f.proposer.renewer.UpdateValidity(now) }
 func (f *failover) RestoreCoverage()                 { f.proposer.renewer.RestoreCoverage() }
 func (f *failover) RevokeCoverage(now clock.Instant) { f.proposer.renewer.RevokeCoverage(now) }
-func (f *failover) FindNextTick() clock.Instant      { return f.proposer.sessions.FindNextTick() }
 func (f *failover) ProbeAcceptors(now clock.Instant) { f.proposer.sessions.ProbeAcceptors(now) }
 func (f *failover) HasLocalMajority() bool           { return f.proposer.sessions.HasLocalMajority() }
 func (f *failover) OnReported()                      { f.proposer.renewer.OnReported() }

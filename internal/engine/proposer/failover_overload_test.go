@@ -8,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func newSteadyPair(t *testing.T, configure ...func(*clientengine.Config)) *failoverPair {
@@ -50,7 +49,9 @@ func TestUnreportedStarvedHolderKeepsServing(t *testing.T) {
 	if err := newSteadyPair(t).checkAvailabilityDuringStarvation(); err != nil {
 		t.Errorf("control with plain leases: %v", err)
 	}
-	testenv.ExpectFailure(t, 721, newSteadyPair(t, enableFailover).checkAvailabilityDuringStarvation())
+	if err := newSteadyPair(t, enableFailover).checkAvailabilityDuringStarvation(); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkFailoverAfterBurst fails if the takeover is slow when the holder crashes 4 s after stallCount short stalls.
@@ -74,7 +75,9 @@ func TestFastFailoverReturnsAfterBurstOfLoad(t *testing.T) {
 	if err := newSteadyPair(t, enableFailover).checkFailoverAfterBurst(1); err != nil {
 		t.Errorf("control with one stall: %v", err)
 	}
-	testenv.ExpectFailure(t, 885, newSteadyPair(t, enableFailover).checkFailoverAfterBurst(6))
+	if err := newSteadyPair(t, enableFailover).checkFailoverAfterBurst(6); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkFailoverDuringCrashLoops fails if the takeover is slow while loopCount other servers restart three times a second.

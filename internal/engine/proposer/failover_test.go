@@ -303,22 +303,15 @@ func TestAbandonedTermMovesWithoutMonitor(t *testing.T) {
 	})
 }
 
-func TestHoldDownGivesPlainTermsAndEnds(t *testing.T) {
+func TestLongFallbackGivesPlainTermsAndEnds(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		blocked := p.Block(testbed.MatchKind(wire.KindBeacon))
-		for p.holder.GetStatus().Failover.State != liveness.StateHoldDown {
-			p.expectUninterruptedTerm(10 * time.Millisecond)
-		}
+		p.expectUninterruptedTerm(10 * time.Second)
 		blocked.Remove()
-		beacons := p.Capture(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindBeacon))
 		p.holder.Host().Pause(false)
 		p.expectUninterruptedTerm(3 * time.Second)
 		p.holder.Host().Resume()
-		p.expectUninterruptedTerm(time.Second)
-		if len(beacons.Packets) > 0 {
-			p.t.Errorf("got %d beacons during the hold-down", len(beacons.Packets))
-		}
-		p.expectUninterruptedTerm(20 * time.Second)
+		p.expectUninterruptedTerm(10 * time.Second)
 		p.holder.Stop()
 		p.expectTakeover(maxFailoverTime)
 	})

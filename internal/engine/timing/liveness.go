@@ -19,17 +19,9 @@ const (
 	// ResumptionTimeout, plus two round trips, is how long a suspended term waits for a member that it needs. It allows
 	// for a member on saturated CPUs, and still lets a standby hold within a second (F7).
 	ResumptionTimeout = 500 * time.Millisecond
-	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
-	MinHoldDown = 5 * time.Second
-	MaxHoldDown = 20 * time.Second
-	// RejoinPeriod is how long an owner stays plain after a hold-down. It exceeds ShedDelay, so the load of the beacons
-	// shows whether it fits before a lease depends on them (F13).
-	RejoinPeriod = 3 * time.Second
 	// MaxBeaconDelay is the delay of a timer above which a beacon is late. A saturated scheduler delays idle processes
 	// by this much while it starves busy ones for a whole failover timeout (F13).
 	MaxBeaconDelay = 20 * time.Millisecond
-	// IncidentDuration covers the symptoms of one short pause, so that they count once towards a hold-down (F13).
+	// IncidentDuration covers the symptoms of one short pause, so that they count once towards a change of the monitor (F14).
 	IncidentDuration = 400 * time.Millisecond
-	// OverloadWindow is the time in which an owner forgets the full evidence for a hold-down (F13).
-	OverloadWindow = 10 * time.Second
 )

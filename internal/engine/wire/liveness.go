@@ -12,16 +12,17 @@ import (
 // A reply's Counter is the time since the receiver's last slot, at which its beacons are to arrive, in microseconds.
 // A monitor's beacon to another monitor asks only for that Counter, which is then the phase of their pod's slots.
 const (
-	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
-	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
-	KindDeregister                   // the sender must not be reported, and holds down for Duration if that is not 0 (F13); it has no reply
+	KindFixedBeacon Kind = iota + 48 // a KindBeacon of release d0ca6e42, whose monitors are safe only if Duration never changes (F14)
+	KindBeaconReply                  // grants the liveness lease for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
+	KindDeregister                   // the sender must not be reported; it has no reply
 	KindLapse                        // from a monitor: Ballot.Owner had no liveness lease at its instant Value (F3); the reply is empty
+	KindBeacon                       // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
 )
 
-// The flags of LayerLiveness (F13).
+// The flags of a KindBeacon.
 const (
-	FlagLate     Flags = 1 // in a KindBeacon: it has left late, because the sender lacks CPU time
-	FlagShedLoad Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
+	FlagLate     Flags = 1 // it has left late, because the sender lacks CPU time (F13)
+	FlagHeldDown Flags = 2 // the next one follows up to a third of Duration later than usual (F14)
 )
 
 // FlagUninterrupted is for a KindAccept to an owner with a failover timeout. It tells that no report has expired that
@@ -30,6 +31,7 @@ const FlagUninterrupted Flags = 2
 
 var livenessLayouts = map[Kind]layout{
 	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
+	KindFixedBeacon: {"fixed_beacon", fieldRequest | fieldDuration | fieldValue},
 	KindBeaconReply: {"beacon_reply", fieldRequest | fieldDuration | fieldValue},
 	KindDeregister:  {"deregister", fieldDuration},
 	KindLapse:       {"lapse", fieldBallot | fieldValue},
@@ -45,7 +47,7 @@ type Coverage uint8
 // The coverages.
 const (
 	CoveragePlain     Coverage = iota // all lapses, for as long as the acceptances last (F4)
-	CoverageFallback                  // the same, from an owner with a failover timeout (F8, F13)
+	CoverageFallback                  // the same, from an owner with a failover timeout (F8)
 	CoverageMonitored                 // the lapses until the send time (F4)
 	CoverageIsolated                  // none, because the sender has no liveness lease; it also flags a beacon (F11)
 	CoverageRevoking                  // as CoverageMonitored, and no earlier request covers more (F12)

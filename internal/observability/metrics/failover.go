@@ -19,7 +19,6 @@ func (w sampleWriter) writeAcceptorFailover(status acceptor.Status) {
 		"late_beacon":    monitor.Counters.LateBeacons,
 		"lapse":          monitor.Counters.Lapses,
 		"suspension":     monitor.Counters.Suspensions,
-		"deregistration": monitor.Counters.Deregistrations,
 		"report":         monitor.Counters.Reports,
 		"hold_down":      monitor.Counters.HoldDowns,
 	})

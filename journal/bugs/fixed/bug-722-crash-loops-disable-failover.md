@@ -10,4 +10,4 @@
 - **Cost:** One map entry per server name.
 - **Limits:** A crash loop whose processes each have a new name still counts as many servers. Three or more crash loops were
   [bug 888](bug-888-crash-loops-change-monitors.md). The effect of a burst of load is
-  [bug 885](../open/bug-885-hold-down-outlasts-load.md).
+  [bug 885](bug-885-hold-down-outlasts-load.md).
