@@ -41,6 +41,8 @@ type node struct {
 	isUnreachable bool
 	// handledUntil is 0 unless datagrams are waiting.
 	handledUntil clock.Instant
+	// clockOffset is how far its clock is ahead of the fixture's.
+	clockOffset time.Duration
 }
 
 func (n *node) GetHandledUntil() clock.Instant {
@@ -50,7 +52,7 @@ func (n *node) GetHandledUntil() clock.Instant {
 	return n.handledUntil
 }
 
-// fixture is one cell, whose first member monitors all owners. All clocks are equal.
+// fixture is one cell, whose first member monitors all owners.
 type fixture struct {
 	t          *testing.T
 	now        clock.Instant
@@ -67,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 	topology := placement.Topology{CellSize: memberCount, CellsPerPod: 1}
 	for index := range memberCount {
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + index)}), 7400)
-		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprint("r", index)})
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprint("p/r", index)})
 	}
 	clusterMap, _, err := placement.BuildMap(topology, placement.ClusterID{1})
 	if err != nil {
@@ -107,11 +109,11 @@ func (f *fixture) runIterations() {
 		for _, datagram := range n.inbox {
 			var message wire.Message
 			if n.config.Endpoint.Open(datagram, &message) {
-				n.Receive(f.now, datagram, &message)
+				n.Receive(f.now.Add(n.clockOffset), datagram, &message)
 			}
 		}
 		n.inbox = nil
-		n.Advance(f.now)
+		n.Advance(f.now.Add(n.clockOffset))
 	}
 }
 
@@ -136,8 +138,8 @@ func (f *fixture) sendBeacon(index int, sentAt clock.Instant, coverage wire.Cove
 		wire.Entry{Kind: wire.KindBeacon, Duration: failoverTimeout, Value: uint64(index % 10)})
 }
 
-func (f *fixture) deregister(index int, holdDown time.Duration) {
-	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister, Duration: holdDown})
+func (f *fixture) deregister(index int) {
+	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister})
 }
 
 // runOwners sends the beacons of those of 40 owners that satisfy isAlive.
@@ -183,7 +185,7 @@ func TestSilentOwnerIsReportedAfterTimeout(t *testing.T) {
 	f.sendBeacon(0, sentAt-1, wire.CoveragePlain) // A delayed beacon changes nothing.
 	f.runFor(5 * time.Second)
 	lapsedAt := paxoslease.ComputeSupport(sentAt, failoverTimeout)
-	f.requireOnlyLapse(lapse{makeOwner(0), lapsedAt, receivedAt.Add(failoverTimeout)})
+	f.requireOnlyLapse(lapse{makeOwner(0), lapsedAt, receivedAt.Add(failoverTimeout + timing.ReportGatherDelay)})
 	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count != memberCount-1 {
 		t.Errorf("the report took %d datagrams, expected one per other member", count)
 	}
@@ -203,7 +205,7 @@ func TestIsolatedOwnerIsReportedOnceAndEarly(t *testing.T) {
 		f.sendBeacon(0, f.now, wire.CoverageIsolated)
 		f.runFor(70 * time.Millisecond)
 	}
-	f.requireOnlyLapse(lapse{makeOwner(0), isolatedAt.Add(70 * time.Millisecond), isolatedAt.Add(timing.IsolationReportDelay)})
+	f.requireOnlyLapse(lapse{makeOwner(0), isolatedAt.Add(70 * time.Millisecond), isolatedAt.Add(timing.IsolationReportDelay + timing.ReportGatherDelay)})
 }
 
 func TestStartingOwnerHasWholeTimeout(t *testing.T) {
@@ -219,7 +221,7 @@ func TestDeregisteredOwnerIsNotReported(t *testing.T) {
 	sentAt := f.now
 	f.sendBeacon(0, sentAt, wire.CoveragePlain)
 	f.runFor(beaconInterval)
-	f.deregister(0, timing.MinHoldDown)
+	f.deregister(0)
 	f.sendBeacon(0, sentAt+1, wire.CoveragePlain)
 	f.runFor(20 * time.Second)
 	f.requireLapseCount(0)
@@ -228,13 +230,22 @@ func TestDeregisteredOwnerIsNotReported(t *testing.T) {
 	}
 }
 
-func TestFailedRackIsReportedInFewDatagrams(t *testing.T) {
+// The beacons of the failed rack have arrived in one slot, a millisecond apart.
+func TestFailedRackIsReportedInOneBatch(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	f.runOwners(600*time.Millisecond, func(index int) bool { return index%10 != 3 })
+	for index := 3; index < 40; index += 10 {
+		f.sendBeacon(index, f.now, wire.CoveragePlain)
+		f.runFor(time.Millisecond)
+	}
+	lastDueAt := f.now.Add(failoverTimeout)
+	f.runOwners(time.Second, func(index int) bool { return index%10 != 3 })
 	f.requireLapseCount(4)
-	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count > 3*(memberCount-1) {
-		t.Errorf("4 reports took %d datagrams, expected at most 3 per other member", count)
+	if count := f.monitor.GetStatus(f.now).Counters.ReportDatagrams; count != memberCount-1 {
+		t.Errorf("4 reports took %d datagrams, expected one per other member", count)
+	}
+	if delay := f.monitor.lapses[3].reportedAt.Sub(lastDueAt); delay > timing.ReportGatherDelay {
+		t.Errorf("the last report is %s late, expected at most %s", delay, timing.ReportGatherDelay)
 	}
 }
 
@@ -258,20 +269,40 @@ func TestMassSilenceIsNotReported(t *testing.T) {
 	f.requireLapseCount(1)
 }
 
-func TestOverloadHoldsDownReports(t *testing.T) {
-	const longHoldDown = 15 * time.Second // It exceeds the retention of a silent owner.
-	for holdDown, expectedCount := range map[time.Duration]int{longHoldDown: 0, 0: 1} {
-		f := newFixture(t)
-		f.runOwners(time.Second, selectAll)
-		for index := range 12 {
-			f.deregister(index, holdDown)
+// runHeldDownOwners is runOwners for the owners that satisfy isAlive, of which those that satisfy isHeldDown send a late beacon every 600 ms.
+func (f *fixture) runHeldDownOwners(duration time.Duration, isHeldDown, isAlive func(index int) bool) {
+	const period = 6 * beaconInterval
+	for range duration / period {
+		for index := range 40 {
+			if isHeldDown(index) {
+				f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
+					wire.Entry{Kind: wire.KindBeacon, Flags: wire.FlagLate | wire.FlagHeldDown, Duration: 6 * failoverTimeout, Value: uint64(index % 10)})
+			}
 		}
-		isAlive := func(index int) bool { return index > 12 }
-		f.runOwners(longHoldDown-2*time.Second, func(index int) bool { return index >= 12 })
-		f.runOwners(2*time.Second, isAlive)
-		f.requireLapseCount(expectedCount)
-		f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
-		f.requireLapseCount(1)
+		f.runOwners(period, func(index int) bool { return isAlive(index) && !isHeldDown(index) })
+	}
+}
+
+// The owners of the racks 0 to 2 hold down, and owner 15 falls silent.
+func TestOverloadHoldsDownReports(t *testing.T) {
+	f := newFixture(t)
+	isHeldDown, isAlive := func(index int) bool { return index%10 < 3 }, func(index int) bool { return index != 15 }
+	f.runHeldDownOwners(3*time.Second, isHeldDown, selectAll)
+	if status := f.monitor.GetStatus(f.now); status.OverdueCount != 0 {
+		t.Errorf("%d owners are overdue, expected 0", status.OverdueCount)
+	}
+	f.runHeldDownOwners(3*time.Second, isHeldDown, isAlive)
+	f.requireLapseCount(0)
+	f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
+	f.requireLapseCount(1)
+}
+
+func TestOwnerOfEarlierReleaseIsAnsweredAndReported(t *testing.T) {
+	f := newFixture(t)
+	f.sendAs(wire.Identity{Sender: makeOwner(0)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindFixedBeacon, Duration: failoverTimeout})
+	f.runFor(failoverTimeout + beaconInterval)
+	if f.requireLapseCount(1); len(f.replies) != 1 {
+		t.Errorf("got %d replies, expected 1", len(f.replies))
 	}
 }
 
@@ -306,7 +337,7 @@ func TestReportIsRetransmittedUntilAcknowledgedOrWithdrawn(t *testing.T) {
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
 	f.runFor(5 * time.Second)
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
-	f.deregister(1, 0)
+	f.deregister(1)
 	late.isUnreachable = false
 	f.runFor(timing.MaxReportTimeout + time.Millisecond)
 	if len(late.lapses) != 1 || late.lapses[0].owner != makeOwner(0) {
@@ -354,7 +385,7 @@ func TestOwnersAreBounded(t *testing.T) {
 }
 
 // runLateOwners is runOwners for all owners but the first, with wire.FlagLate on the beacons of those that satisfy isLate.
-func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) bool) (isToldToShed bool) {
+func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) bool) {
 	for range duration / beaconInterval {
 		for index := 1; index < 40; index++ {
 			f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
@@ -362,31 +393,15 @@ func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) b
 		}
 		f.runFor(beaconInterval)
 	}
-	return f.replies[len(f.replies)-1].Flags.Has(wire.FlagShedLoad)
 }
 
-func TestSaturationHoldsDownReportsAndThenShedsLoad(t *testing.T) {
+func TestSaturationHoldsDownReports(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	isLate := func(index int) bool { return index%3 == 0 }
-	if f.runLateOwners(timing.ShedDelay-beaconInterval, isLate) || !f.runLateOwners(4*beaconInterval, isLate) {
-		t.Error("expected wire.FlagShedLoad from timing.ShedDelay on")
-	}
+	f.runLateOwners(1300*time.Millisecond, func(index int) bool { return index%3 == 0 })
 	f.requireLapseCount(0)
-	if f.runLateOwners(2*time.Second, func(int) bool { return false }) {
-		t.Error("got wire.FlagShedLoad after the end of the saturation")
-	}
+	f.runLateOwners(2*time.Second, func(int) bool { return false })
 	f.requireLapseCount(1)
-}
-
-func TestOwnerWithoutLateBeaconShedsNoLoad(t *testing.T) {
-	f := newFixture(t)
-	f.runLateOwners(2*timing.ShedDelay, func(index int) bool { return index%10 < 5 })
-	for offset, reply := range f.replies[len(f.replies)-39:] {
-		if index := offset + 1; reply.Flags.Has(wire.FlagShedLoad) != (index%10 < 5) {
-			t.Errorf("the reply to owner %d has the flags %b, expected wire.FlagShedLoad only for a late owner", index, reply.Flags)
-		}
-	}
 }
 
 // The racks 5 to 9 are late. The four owners of rack 0 are silent, and three of the four of rack 1.
@@ -462,21 +477,10 @@ func TestOwnLatenessDelaysReport(t *testing.T) {
 func TestStarvedOwnerOfRackWithHoldDownsIsNotReported(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
-	f.deregister(10, timing.MinHoldDown)
-	f.deregister(20, timing.MinHoldDown)
-	f.runOwners(2*time.Second, func(index int) bool { return index%10 != 0 })
-	f.runOwners(2*time.Second, func(index int) bool { return index != 10 && index != 20 })
+	isHeldDown := func(index int) bool { return index == 10 || index == 20 }
+	f.runHeldDownOwners(2*time.Second, isHeldDown, func(index int) bool { return index%10 != 0 })
+	f.runHeldDownOwners(2*time.Second, isHeldDown, selectAll)
 	f.requireLapseCount(0)
-}
-
-func TestOneStallOfAllOwnersShedsNoLoad(t *testing.T) {
-	f := newFixture(t)
-	f.runLateOwners(beaconInterval, selectAll)
-	for range 20 {
-		if f.runLateOwners(beaconInterval, func(int) bool { return false }) {
-			t.Fatal("got wire.FlagShedLoad")
-		}
-	}
 }
 
 func TestOnlyQueueThatDelaysMostBeaconsHoldsDownReports(t *testing.T) {
