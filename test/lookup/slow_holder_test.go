@@ -54,6 +54,7 @@ func TestHolderKeepsRelayWhoseRoundIsProlonged(t *testing.T) {
 
 // countQuestionsAfterStall returns the number of holders that a watcher asks right after it has missed its reports.
 func countQuestionsAfterStall(t *testing.T, hasLease bool) int {
+	t.Helper()
 	c := newRelayedCell(t)
 	if hasLease {
 		c.b.Hold(testbed.MakeVolume(100))
