@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -79,11 +79,9 @@ func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []
 	defer closeClient()
 	s.client = client
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
-	if err = run(s, command.Context()); command.Context().Err() == nil {
+	if err = cmp.Or(run(s, command.Context()), command.Context().Err()); command.Context().Err() == nil {
 		err = errors.Join(err, s.findDeletedVolumes(command.Context()))
-		if inventoryErr := s.report.refuteDeletions(command.Context(), locateInventory(command, view)); inventoryErr != nil {
-			defer fmt.Fprintln(command.ErrOrStderr(), "warning: deleted volumes were not all compared with the inventory:", inventoryErr)
-		}
+		err = errors.Join(err, s.report.refuteDeletions(command.Context(), locateInventory(command, view)))
 	}
 	stopProgress()
 	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))

@@ -31,7 +31,7 @@ func (s *handoverSession) findDeletedVolumes(ctx context.Context) error {
 }
 
 // refuteDeletions fails the requests for volumes that the inventory has again. The acceptors learn of that only at the
-// next grant. After an error, the acceptors' answer stands for the unread rows. No job may be running.
+// next grant. No job may be running.
 func (r *handoverReport) refuteDeletions(ctx context.Context, file inventory.File) error {
 	if r.counts[handover.OutcomeDeleted] == 0 {
 		return nil
@@ -40,9 +40,10 @@ func (r *handoverReport) refuteDeletions(ctx context.Context, file inventory.Fil
 	if len(listed) > 0 {
 		lockCtx, cancel := context.WithTimeout(ctx, inventoryLockTimeout)
 		defer cancel()
-		lockErr := file.WaitForWriters(lockCtx) // A deletion tells the acceptors before it updates the inventory.
-		listed, err = r.listDeletedInInventory(ctx, file)
-		err = errors.Join(err, lockErr)
+		// A deletion tells the acceptors before it updates the inventory. Without the lock, the first result stands.
+		if file.WaitForWriters(lockCtx) == nil {
+			listed, err = r.listDeletedInInventory(ctx, file)
+		}
 	}
 	for _, key := range listed {
 		result := r.results[key]

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
@@ -84,8 +85,19 @@ func testImportRefutesDeletion(t *testing.T, c *cluster) {
 	importCommand.Stdin = strings.NewReader(volume + "\n")
 	testenv.RunCommand(t, testTimeout, importCommand)
 	runEvict(1, "no_primary")
-	if err := os.WriteFile(inventoryPath, []byte("vl1.damaged\n"), 0o600); err != nil {
-		t.Fatal(err)
+
+	lock, err := os.Open(inventoryPath + ".lock")
+	requireNoError(t, err)
+	defer lock.Close()
+	requireNoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	evict := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "evict", "evicted", volume, inventoryFlag, "--timeout=2s"))
+	evict.WaitForOutput("1 deleted", testTimeout)
+	evict.Signal(syscall.SIGTERM)
+	if evict.WaitForExit(testTimeout) == 0 {
+		t.Errorf("evict exited with 0 after SIGTERM while it waited for the inventory's lock:\n%s", evict.GetOutput())
 	}
-	runEvict(0, "deleted")
+	requireNoError(t, lock.Close())
+
+	requireNoError(t, os.WriteFile(inventoryPath, []byte("vl1.damaged\n"+volume+"\n"), 0o600))
+	runEvict(2, "deleted")
 }
