@@ -28,10 +28,11 @@ type resolver struct {
 	status  *Status
 	peers   *peerTable
 	watches *watchTable
-	// In order of priority. Under overload, finishing a call must go before starting another. Watches ask a
-	// pushed candidate first, because the others may be a failed rack, and a located one last, so that they have
-	// located many of its volumes by then.
-	callQueue, callLocateQueue, pushedHolderQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
+	// In order of priority. A watch with a FailedToken has a blocked caller, so it locates first and asks a successor
+	// like a call. Under overload, finishing a call must go before starting another. Other watches ask a successor
+	// first, because the others may be a failed rack, and a located one last, so that they have located many of its
+	// volumes by then.
+	standbyLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -50,11 +51,12 @@ type resolver struct {
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
 	r := &resolver{config: config, status: status, peers: peers}
 	r.queries = slab.NewKeyed(config.Seed, func(q *query) placement.VolumeKey { return q.ref.Key })
+	r.standbyLocateQueue = peers.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassLookup, r.encodeLocate)
 	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callQueue.IsExpiring = r.isHedged
 	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
-	r.pushedHolderQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
-	r.pushedHolderQueue.IsExpiring = isAlwaysExpiring
+	r.successorQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
+	r.successorQueue.IsExpiring = isAlwaysExpiring
 	r.watchLocateQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
 	r.knownHolderQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeConfirm)
 	r.newHolderQueue = peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, r.encodeConfirm)
@@ -137,7 +139,7 @@ func (r *resolver) addWatched(now clock.Instant, v *watchedVolume, first candida
 	if first.server != nil {
 		c := q.findOrAddCandidate(first.server)
 		c.counter = max(c.counter, first.counter)
-		c.isPushed = first.isPushed
+		c.isSuccessor = first.isSuccessor
 	}
 	r.beginPass(now, q, 0, false)
 }
