@@ -16,7 +16,8 @@
 //
 //   - data is the raw volume, and one nonzero byte whose absence reveals a truncation. Only it may be a symbolic link.
 //     The command promote imports a directory that has only a raw image of that name.
-//   - data.checksums has the number of writes, and two 64-bit checksums for each sector of 512 bytes.
+//   - data.checksums has the number of writes, two 64-bit checksums for each sector of 512 bytes, and at its end a
+//     32-bit tag for each, which reveals an outdated checksum.
 //   - write-count has the number of writes again, which reveals a rollback of the checksums, and a bitmap of the
 //     written sectors, which reveals zeroed checksums.
 //   - data.size and data.identity have the size, inode number and creation time that data must have.

@@ -14,7 +14,7 @@ The example ran one copy per process with a fixed peer, had no checksums, and ha
 The old checksum is durably discarded before the write is acknowledged, which takes a third sync since bug 853. If it stayed, a rollback by one write would pass.
 
 The hash is XXH64 and not CRC-32C, because a repair accepts any copy's sector that matches, and sectors that end with their own CRC all have the same CRC.
-That repair is safe only if the checksums themselves are current, so a second file repeats their write count.
+That repair is safe only if the checksums themselves are current, so a second file repeats their write count, and a tag repeats each of them ([bug 990](../bugs/fixed/bug-990-outdated-checksum-restores-old-data.md)).
 
 A damaged secondary asks the primary to rewrite the range. `Copy.MarkDamaged` would end the session for each range, and a repeated scrub could then abort the resynchronization that it waits for.
 

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The checksum file has a header, and then one entry for each sector. The header is formatName and the number of writes
-// so far. The file writeCountFileName repeats it, which reveals a rollback of the checksums together with the data.
+// The checksum file has a header, one entry for each sector, and then their tags. The header is formatName and the number of
+// writes so far. The file writeCountFileName repeats it, which reveals a rollback of the checksums together with the data.
 const (
 	formatName = "sectors1"
 	headerSize = 16

@@ -180,7 +180,8 @@ func TestRemovingCheckFailsTest(t *testing.T) {
 		{"no cached path check", "integrity.go", "f.checkPaths(getCachedFileStatus)", "nil", "CallWithoutDiskAccess"},
 		{"no trailer check at the start", "size.go", "err := f.checkTrailer()", "err := error(nil)", "CopyWithoutTrailer"},
 		{"no stored identity", "size.go", "f.checkStoredIdentity()", "error(nil)", "OnlyOriginalDataFile"},
-		{"no commit of a write", "sectors.go", "return f.checksums.commitEntries(committed, offset)", "return nil", "DataFileOverwrittenInPlace"},
+		{"no commit of a write", "sectors.go", "return f.commitWithTags(committed, offset)", "return nil", "DataFileOverwrittenInPlace"},
+		{"no check of the tags", "sectors.go", "!f.hasMatchingTags(stored, damage.Offset)", "false", "OutdatedChecksum"},
 		{"no previous checksum", "checksums.go", " && checksum != e.previous", "", "InterruptedWrites"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

@@ -87,7 +87,7 @@ func (f *File) readAndCommit(sectors []byte, offset int64) error {
 	if err != nil || slices.Equal(stored, actual) {
 		return err
 	}
-	return f.checksums.commitEntries(actual, offset)
+	return f.commitWithTags(actual, offset)
 }
 
 // Restore overwrites the damaged sectors with data from any source, if it matches their stored checksums.
@@ -98,9 +98,9 @@ func (f *File) Restore(damage *DamageError, data []byte) error {
 	if err != nil {
 		return err
 	}
-	// An erased entry looks like that of a sector of zeros, so it is no reason to replace readable data.
-	mayBeErased := errors.Is(damage, ErrChecksum) && slices.Contains(stored, entry{})
-	if mayBeErased || !slices.Equal(stored, computeEntries(data)) {
+	// An entry may be erased or outdated, so it alone is no reason to replace readable data.
+	mayBeOutdated := errors.Is(damage, ErrChecksum) && !f.hasMatchingTags(stored, damage.Offset)
+	if mayBeOutdated || !slices.Equal(stored, computeEntries(data)) {
 		return ErrChecksum
 	}
 	return f.writeSectors(data[:damage.Size], damage.Offset)
@@ -134,7 +134,7 @@ func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
 	if _, err := f.data.WriteAt(sectors, offset); err != nil {
 		return err
 	}
-	return f.checksums.commitEntries(committed, offset)
+	return f.commitWithTags(committed, offset)
 }
 
 // resolveEntry returns the checksum of stored that is valid for the sector at offset.

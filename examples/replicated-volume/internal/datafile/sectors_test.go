@@ -159,6 +159,18 @@ func TestErasedChecksumDoesNotAdmitZeros(t *testing.T) {
 	requireError(t, f.Restore(requireDamage(t, f, 0, 1), make([]byte, SectorSize)), ErrChecksum.Error())
 }
 
+// Bug 990.
+func TestOutdatedChecksumDoesNotAdmitOldData(t *testing.T) {
+	for _, value := range []string{"b", "\x00"} {
+		f, directory := createFile(t)
+		requireNoError(t, errors.Join(f.Write(fillSectors("a"), 0), f.Write(fillSectors(value), 0)))
+		requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors("a")), 0))
+		for _, f := range []*File{f, loadFile(t, directory)} {
+			requireError(t, f.Restore(requireDamage(t, f, 0, 1), fillSectors("a")), ErrChecksum.Error())
+		}
+	}
+}
+
 // Bug 763.
 func TestUnreadableSectorsAreReportedAndRestored(t *testing.T) {
 	f, _ := createFile(t)
