@@ -6,11 +6,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/store"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -41,6 +43,36 @@ func TestCorrectedCreationReplacesPlacementOfEmptyCopyOnly(t *testing.T) {
 
 	f.processes[0].Kill()
 	c.requireValue("one", 0)
+}
+
+// Bug 994.
+func TestRepeatedCreationRefusesOtherSize(t *testing.T) {
+	f := startTestFleet(t, 1)
+	c := &testClient{t: t, volume: f.generateVolume("volume")}
+	for _, method := range []string{"open-copy", "initialize-copy"} {
+		f.callForCreation(c.volume, method, f.addresses...)
+	}
+	f.requireFailure(c, "already has a copy of 1048576 bytes", "create-volume", "--size-mib", "2", f.addresses[0])
+}
+
+// Bug 991.
+func TestAddedCopyIsKnownToCopyThatWasDown(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	f.processes[1].Kill()
+	f.runCommand(c.volume, "add-copy", f.addresses[2])
+	getStatus := func(index int) store.Status {
+		status, _ := c.volume.GetStatus(newContext(t), f.addresses[index]) // A copy that is not open yet has no members.
+		return status
+	}
+	if members := getStatus(0).Members; len(members) != 2 || !slices.Contains(members, getStatus(2).ID) {
+		t.Fatalf("add-copy has left the members %v, expected the primary and the added copy", members)
+	}
+	f.startServer(1)
+	testenv.WaitUntil(t, testTimeout, "the restarted copy is a member", func() bool { return len(getStatus(1).Members) == 3 })
+	if status := getStatus(1); !slices.Equal(status.Placement.Servers, f.addresses) {
+		t.Fatalf("a copy that can become primary has the placement %v, expected %v", status.Placement.Servers, f.addresses)
+	}
 }
 
 // Bug 762.

@@ -54,6 +54,9 @@ func (v Volume) Create(ctx context.Context, size int64, servers []string) error 
 			return fmt.Errorf("the volume already has a copy on %s, with the servers %v; create it on those and then move its copies, or use a new volume ID",
 				server, status.Placement.Servers)
 		}
+		if status.Role != replica.RoleEmpty && status.Size != 0 && status.Size != size {
+			return fmt.Errorf("the volume already has a copy of %d bytes on %s; create it with that size, or use a new volume ID", status.Size, server)
+		}
 		isNew = isNew && status.Role == replica.RoleEmpty
 		argument.Members = append(argument.Members, status.ID)
 	}
@@ -74,20 +77,23 @@ func (v Volume) Create(ctx context.Context, size int64, servers []string) error 
 	return v.TransferPrimary(ctx, servers[0])
 }
 
-// AddCopy makes the primary fill a new copy on server. WaitForCopies waits until that is current.
+// AddCopy makes the primary fill a new copy on server. WaitForCopies waits until that is current. So does AddCopy while
+// another copy is down, because that one could become primary without knowing the new copy.
 func (v Volume) AddCopy(ctx context.Context, server string) error {
 	return v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
 		status, err := v.GetStatus(ctx, primary.ServiceAddress)
-		if err != nil || slices.Contains(status.Placement.Servers, server) {
+		if err != nil {
 			return err
 		}
-		if count := len(status.Placement.Servers); count > maxCopyCount {
-			return fmt.Errorf("%w: the volume has %d copies; remove one first", rpc.ErrInvalidRequest, count)
-		}
-		status.Placement.Servers = append(status.Placement.Servers, server)
-		argument := rpc.Message{Token: primary.Token, Placement: status.Placement}
-		if _, err := v.callServer(ctx, server, "open-copy", argument); err != nil {
-			return fmt.Errorf("%w: %w", rpc.ErrInvalidRequest, err) // A mistyped address must not enter the placement.
+		argument := rpc.Message{Token: primary.Token, Server: server, Placement: status.Placement}
+		if servers := status.Placement.Servers; !slices.Contains(servers, server) {
+			if len(servers) > maxCopyCount {
+				return fmt.Errorf("%w: the volume has %d copies; remove one first", rpc.ErrInvalidRequest, len(servers))
+			}
+			argument.Placement.Servers = append(argument.Placement.Servers, server)
+			if _, err := v.callServer(ctx, server, "open-copy", argument); err != nil {
+				return fmt.Errorf("%w: %w", rpc.ErrInvalidRequest, err) // A mistyped address must not enter the placement.
+			}
 		}
 		_, err = v.callServer(ctx, primary.ServiceAddress, "set-placement", argument)
 		return err

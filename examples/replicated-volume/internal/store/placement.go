@@ -159,6 +159,14 @@ func (c *volumeCopy) updatePlacement(ctx context.Context, change func(rpc.Placem
 	return next, c.local.SetPeers(c.listPeers(next)...)
 }
 
+// adoptPlacement stores the primary's placement if that is newer. Otherwise it waits for no update.
+func (c *volumeCopy) adoptPlacement(ctx context.Context, placement rpc.Placement) (err error) {
+	if c.placement.path != "" && isNewer(placement, c.placement.get()) {
+		_, err = c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return placement })
+	}
+	return err
+}
+
 // exchangePlacement leaves this copy and the one on server with the newer of their placements. It creates that copy if
 // there is none, so a server that has lost its disk gets its copies back.
 func (c *volumeCopy) exchangePlacement(ctx context.Context, server string) error {

@@ -78,13 +78,16 @@ func (c *volumeCopy) serveStart(ctx context.Context, argument rpc.Message) (rpc.
 	return rpc.Message{Placement: placement}, err
 }
 
-// serveSetPlacement replaces the placement that has the version argument.Placement.Version.
+// serveSetPlacement replaces the placement that has the version argument.Placement.Version. If that adds the copy on
+// argument.Server, it fails until every later primary will have the placement.
 func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
-	if _, err := c.getTerm(ctx, argument.Token); err != nil {
+	term, err := c.getTerm(ctx, argument.Token)
+	if err != nil {
 		return rpc.Message{}, err
 	}
 	placement, err := c.updatePlacement(ctx, func(current rpc.Placement) rpc.Placement {
-		if current.Version != argument.Placement.Version {
+		isRepeated := current.Version.Token == argument.Token && slices.Equal(current.Servers, argument.Placement.Servers)
+		if isRepeated || current.Version != argument.Placement.Version {
 			return current
 		}
 		return rpc.Placement{Version: current.Version.Next(argument.Token), Servers: argument.Placement.Servers}
@@ -95,7 +98,34 @@ func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message
 	for _, server := range c.listPeers(placement) {
 		_ = c.exchangePlacement(ctx, server) // pollPeers repeats it.
 	}
+	if err == nil && argument.Server != "" {
+		err = c.commitPlacement(ctx, term, argument.Server)
+	}
 	return rpc.Message{Placement: placement}, err
+}
+
+// commitPlacement sends the placement in an empty write, unless all peers have it. A copy that misses the write is stale, and gets
+// the placement with its resynchronization. The copy on addedServer must be current first, or this one could be left alone.
+func (c *volumeCopy) commitPlacement(ctx context.Context, term *replica.Term, addedServer string) error {
+	peers := c.local.GetStatus().Peers
+	index := slices.IndexFunc(peers, func(peer replica.PeerStatus) bool { return !c.placement.isConfirmed(peer.Server) })
+	if index < 0 {
+		return nil
+	}
+	isAddedCopyCurrent := func(peer replica.PeerStatus) bool {
+		return peer.Server == addedServer && peer.State == replica.PeerCurrent
+	}
+	if addedServer != c.server.address && !slices.ContainsFunc(peers, isAddedCopyCurrent) {
+		return fmt.Errorf("%s has not stored the placement, and the copy on %s is not current yet", peers[index].Server, addedServer)
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if err := c.ensureSession(term); err != nil {
+		return err
+	}
+	return term.Write(ctx, c.session, replica.Extent{}, func() error { return nil }, func(ctx context.Context, session replica.Session) error {
+		return c.sendMirrorWrite(ctx, rpc.Message{Session: session, Placement: c.placement.get()})
+	})
 }
 
 // serveWait returns the placement and the members once exactly its copies are current, and all of them have stored it.

@@ -69,6 +69,14 @@ func (c *volumeCopy) serveAttach(ctx context.Context, argument rpc.Message) (rpc
 	return rpc.Message{Session: c.session, Size: c.data.Size(), Placement: c.placement.get()}, err
 }
 
+// ensureSession keeps the VM host's session of term, which a new one would end. The caller holds writeMutex.
+func (c *volumeCopy) ensureSession(term *replica.Term) (err error) {
+	if c.session.Token != term.Lease().Token() {
+		c.session, err = term.OpenSession()
+	}
+	return err
+}
+
 func (c *volumeCopy) serveRead(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
 	term, err := c.checkRequest(ctx, argument, argument.Size)
 	if err != nil {
@@ -117,14 +125,14 @@ func (c *volumeCopy) writeData(ctx context.Context, term *replica.Term, session 
 		return c.data.Write(data, offset)
 	}
 	writePeer := func(ctx context.Context, session replica.Session) error {
-		return c.mirrorWrite(ctx, session, data, offset)
+		return c.sendMirrorWrite(ctx, rpc.Message{Session: session, Offset: offset, Data: data})
 	}
 	return term.Write(ctx, session, replica.Extent{Offset: offset, Size: int64(len(data))}, writeLocal, writePeer)
 }
 
-// mirrorWrite has no timeout other than that of ctx.
-func (c *volumeCopy) mirrorWrite(ctx context.Context, session replica.Session, data []byte, offset int64) error {
-	argument := rpc.Message{Volume: c.volume.String(), Session: session, Offset: offset, Data: data}
-	_, err := c.server.transport.Call(ctx, session.Server, "mirror-write", argument)
+// sendMirrorWrite has no timeout other than that of ctx.
+func (c *volumeCopy) sendMirrorWrite(ctx context.Context, argument rpc.Message) error {
+	argument.Volume = c.volume.String()
+	_, err := c.server.transport.Call(ctx, argument.Session.Server, "mirror-write", argument)
 	return err
 }

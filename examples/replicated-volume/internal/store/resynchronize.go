@@ -21,7 +21,7 @@ const (
 // resynchronizePeer copies the chunks of extents whose hashes differ.
 func (c *volumeCopy) resynchronizePeer(ctx context.Context, session replica.Session, extents []replica.Extent) error {
 	size := c.data.Size()
-	begin := rpc.Message{Session: session}
+	begin := rpc.Message{Session: session, Placement: c.placement.get()}
 	if isComplete := len(extents) > 0 && extents[0].Offset == 0 && extents[0].Size >= size; isComplete {
 		begin.Size = size
 	}
@@ -59,7 +59,7 @@ func (c *volumeCopy) resynchronizeChunk(ctx context.Context, session replica.Ses
 	}
 	ctx, cancel := c.limitChunkWrite(ctx)
 	defer cancel()
-	return c.mirrorWrite(ctx, session, buffer, offset)
+	return c.sendMirrorWrite(ctx, rpc.Message{Session: session, Offset: offset, Data: buffer})
 }
 
 // limitChunkWrite allows what a mirrored write would get: the peer timeout beyond the time of a local write. While it

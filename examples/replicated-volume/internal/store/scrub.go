@@ -115,7 +115,7 @@ func (c *volumeCopy) serveVerify(ctx context.Context, argument rpc.Message) (rpc
 	return rpc.Message{}, err
 }
 
-// serveRewrite writes a range's own data to all copies. It uses the VM host's session, which a new one would end.
+// serveRewrite writes a range's own data to all copies.
 func (c *volumeCopy) serveRewrite(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
 	term, err := c.checkRequest(ctx, argument, argument.Size)
 	if err != nil {
@@ -127,10 +127,8 @@ func (c *volumeCopy) serveRewrite(ctx context.Context, argument rpc.Message) (rp
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if c.session.Token != argument.Token {
-		if c.session, err = term.OpenSession(); err != nil {
-			return rpc.Message{}, err
-		}
+	if err := c.ensureSession(term); err != nil {
+		return rpc.Message{}, err
 	}
 	if err := c.readData(ctx, term, data, argument.Offset, c.repairDamage); err != nil {
 		return rpc.Message{}, err

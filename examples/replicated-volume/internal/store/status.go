@@ -19,6 +19,8 @@ type Status struct {
 	// ServerName is the server's name in lookups.
 	ServerName string
 	Placement  rpc.Placement
+	// Size is that of the volume in bytes, or 0 while it is unknown.
+	Size int64
 	// TermStartTime is when the copy last became primary.
 	TermStartTime time.Time
 	// IsDamaged is set while the copy may have sectors that it cannot read.
@@ -30,7 +32,7 @@ type Status struct {
 func (c *volumeCopy) getStatus() Status {
 	status := Status{ServerName: c.server.leases.Name(), Placement: c.placement.get(), TermStartTime: c.term.Load().startTime, IsDamaged: c.isDamaged.Load()}
 	err := c.runWhileOpen(func() error {
-		status.Status = c.local.GetStatus()
+		status.Status, status.Size = c.local.GetStatus(), c.data.Size()
 		return nil
 	})
 	if err != nil {
