@@ -390,7 +390,10 @@ the history of expirations.
   [855](bugs/fixed/bug-855-damaged-slot-after-power-loss.md), [857](bugs/fixed/bug-857-zeroed-sector-and-checksum.md),
   [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
-  [905](bugs/fixed/bug-905-move-during-upgrade.md)
+  [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
+  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md)
+- **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
+  [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md)

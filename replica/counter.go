@@ -178,6 +178,13 @@ func (f *counterFile) recordAcknowledgment(acknowledged position) error {
 	return f.storeFloor(writeCounter{Acknowledged: acknowledged}, mode)
 }
 
+// raiseDurably is raiseTo with a sync.
+func (f *counterFile) raiseDurably(floor writeCounter) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.storeFloor(floor, syncNow)
+}
+
 // storeFloor is raiseTo for a caller that holds mutex.
 func (f *counterFile) storeFloor(floor writeCounter, mode syncMode) error {
 	value := f.getValue()

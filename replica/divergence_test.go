@@ -73,3 +73,23 @@ func TestReturningTargetKeepsItsWritesAfterPowerLoss(t *testing.T) {
 	continueWithoutWitness(b, a)
 	requireEqual(t, "block 0 of the target", b.blocks[0].Load(), 2)
 }
+
+// Bug 992. The secondary gets no second write, which would tell it the outcome of the first.
+func TestReturningSecondaryKeepsOnlyWriteOfSkippedTermAfterPowerLoss(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	b.stopProcess()
+	term.requireWrite(0, 1)
+	a.stopProcess()
+	restore := a.takeSnapshot()
+	path := filepath.Join(b.directory, counterFileName)
+	file := &faultyFile{memoryFile: memoryFile{readTestFile(t, path)}, synced: readTestFile(t, path)}
+	b.openCopy().counter.blocks = file
+	a.waitForCompleteTerm().requireWrite(0, 2)
+	b.crashProcess()
+	requireError(t, os.WriteFile(path, file.synced, 0o600), nil)
+	restore()
+	a.restartCell()
+	continueWithoutWitness(b, a)
+	requireEqual(t, "block 0 of the secondary", b.blocks[0].Load(), 2)
+}

@@ -228,6 +228,29 @@ func TestWipedMemberIsRemovedBeforeItsRebuild(t *testing.T) {
 	a.waitForCompleteTerm().requireBlock(0, 1)
 }
 
+// Bug 993.
+func TestSecondaryForgetsRemovedPeerOnceItIsNoMember(t *testing.T) {
+	v := newTestVolume(t, modeLog, 4*time.Second)
+	v.createCopies(3)
+	a, b, c, d := v.servers[0], v.servers[1], v.servers[2], v.servers[3]
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	d.openCopy()
+	b.setPeers(a, d)
+	term.waitForPeers()
+	requireEqual(t, "the servers of b while c is a member", fmt.Sprint(b.getState().Servers), "[c a d]")
+
+	setMembers(a, b)
+	term.waitForPeers()
+	c.stopProcess()
+	v.waitUntil("b has one server", func() bool { return len(b.getState().Servers) == 1 })
+	requireError(t, b.getCopy().host.resynchronizationSlots.Acquire(t.Context(), DefaultMaxResynchronizations), nil)
+	a.wipeDisk()
+	a.openCopy()
+	b.waitForTerm()
+	v.waitUntil("b is the sole copy", func() bool { return b.getState().isSoleCopy() })
+}
+
 func TestAbsentMemberOfIdleVolumeStaysWhileCopyIsAdded(t *testing.T) {
 	a, b := createPair(t, modeLog)
 	a.waitForCompleteTerm().requireWrite(0, 1)

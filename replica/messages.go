@@ -61,6 +61,12 @@ type update struct {
 	Set               *replicaSet        `json:"set,omitzero"`
 	Checkpoint        *checkpoint        `json:"checkpoint,omitzero"`
 	Resynchronization *resynchronization `json:"resynchronization,omitzero"`
+	// IsFirstAcknowledgment makes the copy sync Acknowledged.
+	IsFirstAcknowledgment bool `json:"is_first_acknowledgment,omitzero"`
+}
+
+func (u update) isSessionTest() bool {
+	return u.Set == nil && u.Checkpoint == nil && u.Resynchronization == nil && !u.IsFirstAcknowledgment
 }
 
 // resynchronization announces that the primary will overwrite Regions.

@@ -43,6 +43,8 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a restored sole copy confirms itself", "origin.go", "s.isCopied() && !s.IsMoved }", "false }", "RestoredSoleCopyWaits"},
 		{"a diverged copy is overwritten", "resynchronize.go", "if t.hasDiverged(m.report)", "if false", "ReturningTargetKeeps"},
 		{"no acknowledgment is synced", "counter.go", "mode = syncNow", "", "ReturningTargetKeepsItsWritesAfter"},
+		{"a secondary syncs no acknowledgment", "secondary.go", "counter.raiseDurably(", "counter.raiseTo(", "ReturningSecondaryKeeps"},
+		{"a secondary forgets the server of a member", "secondary.go", "s.hasExactly(sortMembers(answeredIDs))", "len(answeredIDs) > 0", "SecondaryForgetsRemovedPeer"},
 		{"writes are acknowledged in any order", "term.go", "waitUpTo(ctx, w.Position.Sequence)", "waitUpTo(ctx, 0)", "SnapshotDuringConcurrent"},
 		{"a secondary counts a write after a gap", "pending_writes.go", "if w.Finished == (position{})", "if true", "SnapshotDuringConcurrent"},
 		{"a report reveals no restart", "candidacy.go", "recordAnswer(answer.Incarnation)", "recordProgress()", "LatePing"},

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // dataVersion names the last session or term that has changed a copy's data. It is random after a restart. A primary knows
@@ -38,7 +39,9 @@ func (c *Copy) handleRequest(ctx context.Context, r request) (answer response, e
 			c.newSessions.notifyAll()
 		}
 	case methodUpdate:
-		err = c.applyUpdate(r.Session, r.Update)
+		if err = c.applyUpdate(r.Session, r.Update); err == nil && r.Update.isSessionTest() {
+			err = c.pruneServers(ctx)
+		}
 	default:
 		err = fmt.Errorf("replica: the method %q is unknown", r.Method)
 	}
@@ -95,10 +98,8 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 
 func (c *Copy) applyUpdate(session Session, u update) error {
 	return c.fence.Admit(session, func() error {
-		if counter := c.counter.getValue(); counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged) {
-			if err := c.counter.raiseTo(writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}); err != nil {
-				return err
-			}
+		if err := c.updateCounter(u); err != nil {
+			return err
 		}
 		return c.state.change(func(s *state) {
 			if r := u.Resynchronization; r != nil {
@@ -115,6 +116,43 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 				c.servedBlocks.resetBase(s.Generation, c.counter.getValue().Acknowledged)
 			}
 		})
+	})
+}
+
+func (c *Copy) updateCounter(u update) error {
+	switch counter, floor := c.counter.getValue(), (writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}); {
+	case u.IsFirstAcknowledgment:
+		return c.counter.raiseDurably(floor)
+	case counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged):
+		return c.counter.raiseTo(floor)
+	default:
+		return nil
+	}
+}
+
+// pruneServers forgets the removed peers once all other members have answered on a peer. A later term would take a removed peer
+// for the server of a lost member. The primary cannot tell that, because its peers and its names for them may differ.
+func (c *Copy) pruneServers(ctx context.Context) error {
+	stored, peers := c.state.getSnapshot(), c.getPeers()
+	if len(stored.Servers) <= len(peers) || len(stored.Members) != 1+len(peers) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.host.config.PeerTimeout/promptAnswersPerTimeout)
+	defer cancel()
+	reports, _ := c.collectReports(ctx, peers, 0)
+	answeredIDs := []CopyID{c.ID()}
+	for range peers {
+		select {
+		case r := <-reports:
+			answeredIDs = append(answeredIDs, r.ID)
+		case <-ctx.Done():
+			return nil // The next test of the session repeats it.
+		}
+	}
+	return c.state.change(func(s *state) {
+		if s.hasExactly(sortMembers(answeredIDs)) && slices.Equal(peers, c.getPeers()) {
+			s.Servers = slices.Concat(peers)
+		}
 	})
 }
 

@@ -26,6 +26,8 @@ type Term struct {
 	mirrors      *mirrorSet
 	links        linkSet
 	writes       pendingWrites
+	// firstAcknowledgment delays every acknowledgment until announceAcknowledgment has returned.
+	firstAcknowledgment sync.Once
 	// repairCount rises at the end of each local write of RepairLocal.
 	repairCount atomic.Uint64
 	// diskError is the failure of this copy's disk that ended the term.
@@ -108,7 +110,15 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	if err := t.writeDisk(func() error { return t.owner.counter.recordAcknowledgment(w.Position) }); err != nil {
 		return err
 	}
+	t.firstAcknowledgment.Do(t.announceAcknowledgment)
 	return t.waitForValidity(ctx)
+}
+
+// announceAcknowledgment makes the other members store that this term has acknowledged a write, which hasDiverged requires.
+func (t *Term) announceAcknowledgment() {
+	set := t.owner.state.getSnapshot().replicaSet
+	members := t.mirrors.selectMirrors(func(m *mirror) bool { return m.state.hasServedData && m.state.set.hasGenerationOf(set) })
+	t.sendUpdate(members, update{IsFirstAcknowledgment: true}, func(*mirrorState, error) {})
 }
 
 func (t *Term) beginRequest(ctx context.Context, extent Extent) error {

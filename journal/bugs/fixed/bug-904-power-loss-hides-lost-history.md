@@ -5,4 +5,4 @@
 - **Cause:** `Term.hasDiverged` requires an acknowledged write of a skipped term, and the counter that states it was not synced.
 - **Fix:** The primary syncs its counter before the first acknowledgment of each term.
 - **Test:** `TestReturningTargetKeepsItsWritesAfterPowerLoss` in `replica`, with a mutant.
-- **Cost:** One more sync in the first write of a term. A secondary does not sync, because that would count against the peer timeout. After an early power loss, only the primary of the lost history is therefore kept.
+- **Cost:** One more sync in the first write of a term. Secondaries sync since [bug 992](bug-992-secondary-witness-is-overwritten.md).
