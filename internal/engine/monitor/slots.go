@@ -4,15 +4,19 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
+// A slot's beacons share one wake-up of the monitor. But a large burst makes its last beacons late wherever the owners
+// share CPUs, which F13 takes for an overload (journal/decisions/beacon-slots.md).
 const (
-	// slotCount bounds the scans per beacon period, because each slot with an owner has one.
-	slotCount   = 16
-	slotSpacing = timing.BeaconPeriod / slotCount
-	// rackOwnersPerSlot is the number of one monitor's owners in a rack that share a slot. A larger burst makes its last
-	// beacons late wherever the owners share CPUs, which F13 takes for an overload (journal/decisions/beacon-slots.md).
-	rackOwnersPerSlot = 25
+	// maxSlotCount bounds the scans per beacon period, because each slot with an owner has one.
+	maxSlotCount = 16
+	slotSpacing  = timing.BeaconPeriod / maxSlotCount
+	// minSlotCount divides the burst of a pod, whose monitors share their slots.
+	minSlotCount = 4
+	// ownersPerSlot and rackOwnersPerSlot are how many of a monitor's owners, and of those in one rack, share a slot.
+	ownersPerSlot, rackOwnersPerSlot = 100, 25
 )
 
 // rack is what the owners with one rack hash share.
@@ -23,12 +27,25 @@ type rack struct {
 	nextSlotIndex int
 }
 
-// computeSlotPhase returns the time since the last slot of o, if the pod's clock has podPhase. A rack has the same slot
-// at all monitors, so the timeouts of a failed rack end together, and its takeover shares datagrams.
-func (o *owner) computeSlotPhase(podPhase time.Duration) time.Duration {
-	stride := slotCount
-	for stride > 1 && slotCount/stride*rackOwnersPerSlot < o.rack.ownerCount {
+// computeSlotStride returns the distance between the slots that ownerCount owners need. Their number is a power of two,
+// so that their spacing divides the beacon period.
+func computeSlotStride(ownerCount, countPerSlot int) int {
+	stride := maxSlotCount
+	for stride > 1 && maxSlotCount/stride*countPerSlot < ownerCount {
 		stride /= 2
 	}
-	return (podPhase + time.Duration(int(o.rack.hash%slotCount)+o.slotIndex*stride)*slotSpacing) % timing.BeaconPeriod
+	return stride
+}
+
+// computeSlotPhase returns the time from the last slot of o until now. A rack has the same slot at all monitors of its
+// pod, so the timeouts of a failed rack end together, and its takeover shares datagrams.
+func (m *Monitor) computeSlotPhase(now clock.Instant, o *owner) time.Duration {
+	rackStride := computeSlotStride(max(len(m.owners), minSlotCount*ownersPerSlot), ownersPerSlot)
+	slot := int(o.rack.hash%maxSlotCount)/rackStride*rackStride + o.slotIndex*computeSlotStride(o.rack.ownerCount, rackOwnersPerSlot)
+	return (m.podClock.getPhase(now) + time.Duration(slot)*slotSpacing) % timing.BeaconPeriod
+}
+
+// findNextSlot returns when the next beacon of o arrives. A scan shares its wake-up, and shows if it has waited for this node.
+func (m *Monitor) findNextSlot(now clock.Instant, o *owner) clock.Instant {
+	return now.Add(timing.BeaconPeriod - m.computeSlotPhase(now, o))
 }
