@@ -27,6 +27,10 @@ func (p *Proposer) Acquire(now clock.Instant, claim *Claim) {
 		claim.Listener.OnEnded(now, claim, EndStopped)
 		return
 	}
+	if a := &p.adoption; len(a.laterMaps) > 0 && int(claim.Volume.Cell) >= len(p.sessions.Map().Cells) {
+		a.laterClaims = append(a.laterClaims, claim)
+		return
+	}
 	if claim.Replica != nil {
 		claim.MinToken = max(claim.MinToken, claim.Replica.GetMinToken())
 		claim.Try = claim.Try && !claim.Replica.IsForced
@@ -136,7 +140,7 @@ func (p *Proposer) findOrAddVolume(ref placement.VolumeRef) *volume {
 		return nil
 	}
 	c := p.findOrAddCell(p.sessions.Map().FindCell(ref))
-	v := &volume{key: ref.Key, cell: c}
+	v := &volume{key: ref.Key, cell: c, passNumber: p.passes.lastNumber}
 	v.ballot.Handle = p.volumes.Add(v)
 	v.timer.Value = v.getHandle()
 	p.sessions.AddUses(c.Cell, 1)
