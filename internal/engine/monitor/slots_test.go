@@ -10,7 +10,8 @@ import (
 
 // The fixture has ten racks.
 func TestRackSharesOneSlotUnlessItIsLarge(t *testing.T) {
-	for rackOwnerCount, expectedSlotCount := range map[int]int{1: 1, 25: 1, 26: 2, 200: 8, 800: slotCount} {
+	for _, testCase := range []struct{ rackOwnerCount, expectedSlotCount, expectedRackStride int }{{1, 1, 4}, {25, 1, 4}, {26, 2, 4}, {48, 2, 2}, {200, 8, 1}, {800, 16, 1}} {
+		rackOwnerCount, expectedSlotCount := testCase.rackOwnerCount, testCase.expectedSlotCount
 		f := newFixture(t)
 		for range 2 { // The first replies are from before the registration of all owners.
 			f.replies = nil
@@ -25,7 +26,7 @@ func TestRackSharesOneSlotUnlessItIsLarge(t *testing.T) {
 				ownerCountByPhase[time.Duration(f.replies[index].Counter)*time.Microsecond]++
 			}
 			for slotIndex := range expectedSlotCount {
-				phase := time.Duration(rackIndex+slotIndex*slotCount/expectedSlotCount) * slotSpacing % timing.BeaconPeriod
+				phase := time.Duration(rackIndex-rackIndex%testCase.expectedRackStride+slotIndex*maxSlotCount/expectedSlotCount) * slotSpacing % timing.BeaconPeriod
 				if count, expected := ownerCountByPhase[phase], rackOwnerCount/expectedSlotCount; count != expected {
 					t.Errorf("%d of %d owners in rack %d have the phase %s, expected %d", count, rackOwnerCount, rackIndex, phase, expected)
 				}
