@@ -39,8 +39,8 @@ type mapSource struct {
 	policy mapfetch.Policy
 	// fetched is the newest map from an acceptor.
 	fetched control.SignedMap
-	// hasSilentCell is set if a silent cell has caused the next search.
-	hasSilentCell bool
+	// hasSilentCell is set if a silent cell has caused the next search, and hasRequest if anything else has.
+	hasSilentCell, hasRequest bool
 	// nextSearchDone is closed when a search that has not begun yet has ended.
 	nextSearchDone chan struct{}
 	// versionContext ends when the next map is adopted.
@@ -74,13 +74,13 @@ func newMapSource(client *Client) (*mapSource, error) {
 func (s *mapSource) loadFirstMap() (*placement.Map, error) {
 	config := &s.client.config
 	if config.MapFile == "" {
-		return s.fetch(context.Background(), s.listAddresses())
+		return s.fetch(context.Background(), s.listAddresses(), 0)
 	}
 	clusterMap, fileError := s.loadMapFile()
 	if fileError == nil || len(config.Acceptors) == 0 {
 		return clusterMap, fileError
 	}
-	clusterMap, err := s.fetch(context.Background(), s.listAddresses())
+	clusterMap, err := s.fetch(context.Background(), s.listAddresses(), 0)
 	if err != nil {
 		return nil, fmt.Errorf("%w; %w", fileError, err)
 	}
@@ -94,6 +94,7 @@ func (s *mapSource) getMap() *placement.Map { return s.current.Load() }
 func (s *mapSource) requestRefresh() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasRequest = true
 	if s.policy.RequestSearch() {
 		s.searches.notify()
 	}
@@ -133,7 +134,7 @@ func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
 			return
 		case acceptor := <-s.announcers:
 			fetches.Go(func() {
-				err := s.update(ctx, []string{acceptor.String()}) // The next announcement causes a retry.
+				err := s.update(ctx, []string{acceptor.String()}, 0) // The next announcement causes a retry.
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				s.policy.FinishDirectFetch(acceptor, err == nil)
@@ -160,12 +161,15 @@ func (s *mapSource) run(ctx context.Context) {
 		s.mutex.Lock()
 		done := s.nextSearchDone
 		s.nextSearchDone = make(chan struct{})
-		hasSilentCell := s.hasSilentCell
-		s.hasSilentCell = false
+		hasSilentCell, maxReachedCount := s.hasSilentCell, 0
+		if !s.hasRequest {
+			maxReachedCount = mapfetch.MaxSilentCellReachedCount
+		}
+		s.hasSilentCell, s.hasRequest = false, false
 		s.mutex.Unlock()
 		err := errFetchSuperseded
 		for errors.Is(err, errFetchSuperseded) {
-			err = s.update(ctx, s.listAddresses())
+			err = s.update(ctx, s.listAddresses(), maxReachedCount)
 		}
 		s.client.updateKeyError(err)
 		if hasSilentCell && errors.Is(err, control.ErrNoNewerMap) {
@@ -186,7 +190,7 @@ func (s *mapSource) run(ctx context.Context) {
 }
 
 // update adopts a newer map from addresses, and returns the error of the fetch.
-func (s *mapSource) update(ctx context.Context, addresses []string) error {
+func (s *mapSource) update(ctx context.Context, addresses []string, maxReachedCount int) error {
 	s.mutex.Lock()
 	versionContext := s.versionContext
 	s.mutex.Unlock()
@@ -194,7 +198,7 @@ func (s *mapSource) update(ctx context.Context, addresses []string) error {
 	fetchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(versionContext, cancel)()
-	clusterMap, err := s.fetch(fetchContext, addresses)
+	clusterMap, err := s.fetch(fetchContext, addresses, maxReachedCount)
 	switch {
 	case err == nil:
 		if err = s.adoptMap(ctx, clusterMap); err != nil {
@@ -241,11 +245,11 @@ func (s *mapSource) listAddresses() []string {
 	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, *s.seeds.Load(), random)
 }
 
-func (s *mapSource) fetch(ctx context.Context, addresses []string) (*placement.Map, error) {
+func (s *mapSource) fetch(ctx context.Context, addresses []string, maxReachedCount int) (*placement.Map, error) {
 	c := s.client
 	options := control.FetchOptions{
 		Addresses: addresses, PublicKey: s.publicKey, Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext,
-		Downloads: &s.downloads, IdleTimeout: mapfetch.Timeout,
+		Downloads: &s.downloads, IdleTimeout: mapfetch.Timeout, MaxReachedCount: maxReachedCount,
 	}
 	if current := s.getMap(); current != nil {
 		options.NewerThan = current.Version

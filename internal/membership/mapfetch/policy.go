@@ -20,6 +20,9 @@ const (
 	// a partition must not add TCP load to the whole fleet.
 	silentCellInterval         = 5 * time.Second
 	informedSilentCellInterval = time.Minute
+	// MaxSilentCellReachedCount bounds the running acceptors that a search for a silent cell asks: a nearby one and the
+	// early seeds. The cell may only be overloaded, and a connection costs an acceptor as much as dozens of renewals.
+	MaxSilentCellReachedCount = 1 + maxEarlySeedCount
 	// MaxDirectFetchCount bounds the concurrent direct fetches.
 	MaxDirectFetchCount = 16
 )

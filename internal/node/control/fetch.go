@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type FetchOptions struct {
 	Downloads *DownloadQueue
 	// IdleTimeout, if positive, ends the fetch after that time, unless a download has received data within it.
 	IdleTimeout time.Duration
+	// MaxReachedCount, if positive, is the number of addresses that accept a connection after which no other is tried.
+	MaxReachedCount int
 }
 
 // FetchMap returns the first verified map above options.NewerThan that an address offers.
@@ -42,6 +45,9 @@ type FetchOptions struct {
 // ErrNoNewerMap.
 func FetchMap(ctx context.Context, options FetchOptions) (SignedMap, error) {
 	client := Client{Keyring: options.Keyring, PublicKey: options.PublicKey, DialContext: options.DialContext}
+	if options.MaxReachedCount > 0 {
+		client.DialContext = limitReachedAddresses(client.dial, options.MaxReachedCount)
+	}
 	downloads := cmp.Or(options.Downloads, &DownloadQueue{})
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -49,6 +55,27 @@ func FetchMap(ctx context.Context, options FetchOptions) (SignedMap, error) {
 		go cancelWhenIdle(ctx, cancel, downloads, options.IdleTimeout)
 	}
 	return client.fetchInTurns(ctx, options.Addresses, options.NewerThan, downloads)
+}
+
+// limitReachedAddresses returns a DialFunc that refuses new addresses once dial has connected to maxCount.
+func limitReachedAddresses(dial DialFunc, maxCount int) DialFunc {
+	var mutex sync.Mutex
+	reached := map[string]bool{}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		mutex.Lock()
+		isAllowed := reached[address] || len(reached) < maxCount
+		mutex.Unlock()
+		if !isAllowed {
+			return nil, fmt.Errorf("%d other acceptors have accepted a connection, but have not answered", maxCount)
+		}
+		connection, err := dial(ctx, network, address)
+		if err == nil {
+			mutex.Lock()
+			reached[address] = true
+			mutex.Unlock()
+		}
+		return connection, err
+	}
 }
 
 func cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc, downloads *DownloadQueue, timeout time.Duration) {
