@@ -46,6 +46,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Fast failover under overload](decisions/failover-overload.md)
 - [Fast failover when a rack's servers starve](decisions/failover-starved-racks.md)
 - [Short hold-downs, and failed racks under overload](decisions/failover-failed-racks.md)
+- [A timeout that follows the owner's delays](decisions/failover-adaptive-timeout.md)
 - [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
 - [Beacon slots](decisions/beacon-slots.md)
@@ -130,8 +131,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Saturated CPUs:** [53](bugs/open/bug-53-saturated-scheduler.md), [56](bugs/open/bug-56-rack-drain-overload.md),
   [58](bugs/open/bug-58-full-fleet-overload.md), [125](bugs/open/bug-125-full-agent-restart-is-late.md)
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
-  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md),
-  [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
+  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
   [375](bugs/open/bug-375-cell-change-delays-handovers.md)
@@ -415,6 +415,7 @@ the history of expirations.
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
+- **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
   [752](bugs/fixed/bug-752-reused-address-blocks-replacement.md),

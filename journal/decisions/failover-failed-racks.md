@@ -27,4 +27,4 @@ Both rows have the changes above, except the threshold of an eighth, and ran alt
 | Half are spares, and so the monitors | 1,564; 1,552; 1,421 | 0; 0; 1 | 17.4; 17.1; 17.5 |
 
 With spares, each monitor has about nine owners of a rack instead of four, so nearly every failed rack is recognized as one. All 80 reports were on time in those runs, and the takeover then lacked CPU time.
-No lease was lost to a false report after the warm-up. The lost ones were suspended in a later burst while they were moving, or needed a slow member ([bug 543](../bugs/open/bug-543-unreported-lapse-ends-new-terms.md)).
+No lease was lost to a false report after the warm-up. The lost ones were suspended in a later burst while they were moving, or needed a slow member ([bug 543](../bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)).

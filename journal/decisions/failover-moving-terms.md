@@ -14,7 +14,7 @@ So a stall of the acceptors ended every term whose move had just begun ([bug 592
 | The member states only that it has expired nothing of this owner early | Unsafe. A member that never had the record expires nothing, and can have voted for another owner. `TestMoveToFurtherMembersResumesNoTerm` has the trace. |
 | The same, only from the members that supported the deadline | Safe, but a move just after a majority's answers leaves only those three. One of them was the monitor, which had expired its record. |
 | **The same, from each member until its own earlier support ends** | Chosen. It replaces the proof by the member's clock, and its two timeouts. |
-| The monitor confirms that it has not reported the lapse, which then does not count | Not built. It would also cover lost requests ([bug 543](../bugs/open/bug-543-unreported-lapse-ends-new-terms.md)), but changes F2 and F6, and needs a live monitor. |
+| The monitor confirms that it has not reported the lapse, which then does not count | Not built. It would also cover lost requests ([bug 543](../bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)), but changes F2 and F6, and needs a live monitor. |
 
 ## Why it is safe
 

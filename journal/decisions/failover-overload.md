@@ -58,7 +58,7 @@ The table counts the volumes that moved in that time, in three seeds together.
 Without revocation, 4 to 9% of the failovers are slow, which puts the p99 at 10 s, and it saves at most 2% of the datagrams. No variant lost a lease. The two rules do not conflict once the monitor tells an overload from a single owner's incident.
 At first each late reply was an incident, so one pause of a monitor put its owners into a hold-down; now the symptoms of 400 ms count once.
 
-[A later decision](failover-starved-racks.md) adds the rules for one overloaded rack and for a slow monitor.
+[A later decision](failover-starved-racks.md) adds the rules for one overloaded rack and for a slow monitor, and [another](failover-adaptive-timeout.md) replaces these hold-downs.
 
 ## Steady cost
 

@@ -13,7 +13,7 @@ These machines were noisier than the first, and their noise changed from run to 
 | Symptom | Cause | Evidence |
 | --- | --- | --- |
 | Lost leases | The hypervisor withholds CPU time from one rack's machine, and its servers starve for 0.5 to 5 s. F9 and F13 ignore any one rack, so that its failure is reported, and so the monitors reported those servers. | Single machines had a mean steal time of up to 65%, and about 90% with 100 to 165 runnable threads at false reports. Losses came in bursts of one rack, as on the first machines, whose steal time was not recorded. With the false reports suppressed, three runs lost 0, 83 and 47. |
-| Those 83 and 47 | A suspended term needed a member on a starved machine, and F7 waited only 200 ms for it. | The log of each term's end. [Bug 543](../bugs/open/bug-543-unreported-lapse-ends-new-terms.md) is a similar cause in the warm-up. |
+| Those 83 and 47 | A suspended term needed a member on a starved machine, and F7 waited only 200 ms for it. | The log of each term's end. [Bug 543](../bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md) is a similar cause in the warm-up. |
 | Freezes of 41 s | The checker. No VM waits for a volume that a false report has moved, so its next random lookup ended the freeze. | In the second run, all 12 freezes above 3 s had a takeover lag below 0.6 s and no wait. Judged again, the three runs have maxima of 10.1, 1.2 and 2.6 s, and p99s of 9,791, 1,037 and 2,584 ms. |
 | A p99 of 10 s | Servers were plain when the rack failed. Most had held down because their monitor was slow, and had then returned to it. | Late replies began over half of one run's 1,424 hold-downs. 26 to 32 of the rack's 80 servers were plain. |
 | Up to 2 s from a grant to its VM | The VMs' machines are saturated while 42,000 calls of `WaitForHolder` begin and end. | The VMs on one machine learned within 1.1 s of the fault, and those on the other within up to 2.5 s. Their profile is flat, at about 100 us per call. |

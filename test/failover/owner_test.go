@@ -244,6 +244,47 @@ func TestRestartedMonitorWaitsForLongestTimeout(t *testing.T) {
 	})
 }
 
+// pauseUntilTakeover pauses the holder until the standby holds. From then on the holder reaches no cell.
+func (p *pair) pauseUntilTakeover() {
+	p.t.Helper()
+	p.Block(involving(p.holder), outsideLivenessLayer)
+	p.holder.Host().Pause(false)
+	p.waitForTakeover()
+}
+
+func TestReportedPauseResumesNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.pauseUntilTakeover()
+		p.holder.Host().Resume()
+		p.RunFor(time.Second)
+	})
+}
+
+func TestPauseThatMonitorHasForgottenResumesNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		monitor := p.findMonitor()
+		p.pauseUntilTakeover()
+		monitor.Restart()
+		p.holder.Host().Resume()
+		p.RunFor(time.Second)
+	})
+}
+
+// The monitor has sent these replies before the flagged beacon that it reports.
+func TestRepliesFromBeforeIsolationResumeNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		replies := p.Block(to(p.holder))
+		p.waitForTakeover()
+		p.Block(from(p.holder))
+		replies.Remove()
+		replies.Deliver(inLivenessLayer, matchHeader(func(header wire.Header) bool { return header.Coverage != wire.CoverageIsolated }))
+		p.RunFor(time.Second)
+	})
+}
+
 func TestBeaconReplyAloneResumesNoTerm(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
 		p.startTerm()

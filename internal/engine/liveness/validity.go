@@ -6,7 +6,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// Lease is a liveness lease from the end of one lapse to the start of the next. All terms of the owner share it.
+// Lease is a liveness lease between two lapses that may have been reported (F15). All terms of the owner share it.
 type Lease struct {
 	// epoch counts the leases of the Tracker. The first has 0, and is never valid.
 	epoch uint64

@@ -30,6 +30,8 @@ type owner struct {
 	name  string
 	rack  *rack
 	state ownerState
+	// registeredAt tells this record from an earlier one of the same owner, whose reports are forgotten (F15).
+	registeredAt clock.Instant
 	// server is shared by the owners with the same name.
 	server *server
 	// replacedAt is the arrival of the first beacon of the owner that may have replaced it, or 0.

@@ -521,37 +521,33 @@ func TestMovingTermSurvivesUnreportedLapse(t *testing.T) {
 	}
 }
 
-// checkLapseAtBareMajority fails if a term that only three members have accepted ends when one of them and the holder stall together.
-func checkLapseAtBareMajority(t *testing.T, configure ...func(*clientengine.Config)) error {
-	t.Helper()
-	b := testbed.New(t, 5, placement.Timing{})
-	b.StripKind(wire.KindLapse)
-	holder := b.AddServer("holder", configure...)
-	isTermRequest := testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPropose || entry.Kind == wire.KindRenew })
-	losses := []*testbed.Rule{b.Block(testbed.MatchTo(b.Acceptors[0]), isTermRequest), b.Block(testbed.MatchTo(b.Acceptors[1]), isTermRequest)}
-	held := holder.Hold(testbed.MakeVolume(1))
-	b.RunFor(time.Second)
-	b.Acceptors[2].Host().Pause(false)
-	holder.Host().Pause(false)
-	b.RunFor(600 * time.Millisecond)
-	for _, loss := range losses {
-		loss.Remove()
-	}
-	holder.Host().Resume()
-	b.RunFor(3 * time.Second)
-	b.Acceptors[2].Host().Resume()
-	if b.RunFor(time.Second); !held.IsHeld() {
-		return errors.New("the holder has lost its lease")
-	}
-	return nil
-}
-
+// Only three members have accepted the term, and one of them stalls for seconds. The monitor pauses with the holder, and so reports nothing.
 func TestTermAtBareMajoritySurvivesUnreportedLapse(t *testing.T) {
 	t.Parallel()
-	if err := checkLapseAtBareMajority(t); err != nil {
-		t.Errorf("control with plain leases: %v", err)
-	}
-	testenv.ExpectFailure(t, 543, checkLapseAtBareMajority(t, enableFailover))
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+		p.holder = p.AddServer("holder", enableFailover)
+		monitor := p.findMonitor()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(a *testbed.Acceptor) bool { return a == monitor })
+		isTermRequest := testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPropose || entry.Kind == wire.KindRenew })
+		losses := []*testbed.Rule{p.Block(testbed.MatchTo(others[0]), isTermRequest), p.Block(testbed.MatchTo(others[1]), isTermRequest)}
+		p.held = p.holder.Hold(testbed.MakeVolume(1))
+		p.RunFor(time.Second)
+		others[2].Host().Pause(false)
+		monitor.Host().Pause(false)
+		p.holder.Host().Pause(false)
+		p.RunFor(600 * time.Millisecond)
+		for _, loss := range losses {
+			loss.Remove()
+		}
+		monitor.Host().Resume()
+		p.holder.Host().Resume()
+		p.RunFor(10 * time.Millisecond)
+		p.expectUninterruptedTerm(5 * time.Second)
+		if status := p.holder.GetStatus().Failover; status.Lapses != 1 || status.Fallbacks != 0 {
+			t.Errorf("got the status %+v, expected one lapse and no fallback", status)
+		}
+	})
 }
 
 // A saturated scheduler delays the idle standby by 30 ms at a time, and starves the busy holder.

@@ -13,16 +13,10 @@
    suspensions in every 4 to 6 s, with almost no reports.
 3. The causes of bug 720 add their load.
 
-## What was tried
+## Fix
 
-In a prototype of 20 lines, an owner falls back without a probe after a second late beacon, and its horizon grows by four times the stall.
+The owner's beacons ask for a liveness lease that follows its delays (F14), and a lapse that was not reported ends with one reply (F15).
+[The decision](../../decisions/failover-adaptive-timeout.md) has the designs and their measurements.
 
-| At 0.24 cores | Leases over 1 s without a primary | Suspended (1,000 volume-seconds) | Unknown lookups (%) |
-| --- | --- | --- | --- |
-| Unchanged | 1,279; 5,623; 0 | 152; 173; 20 | 60; 53; 1 |
-| Prototype | 515; 2,837; 0 | 13; 23; 3 | 58; 56; 1 |
-| With the prototype of bug 720 | 68; 104; 16 | 9; 7; 4 | 1; 1; 1 |
-
-It is not merged, because it helps little without the other one. A server that dies within about 1 s plus four times its last stall would fail
-over like a plain one. At 0.17 cores both together still lost 8,988 leases. A fallback after any stall of 100 ms broke
-`TestLateHolderKeepsLeaseThroughStarvation`.
+**Cost:** A monitor reports nobody in its first 5 s. An upgraded server has no fast failover until its pod has an upgraded acceptor. A server that dies just
+after one pause fails over later by up to that pause, and after recurring delays within 5 s.

@@ -6,5 +6,6 @@
 - **Cause:** `Tracker.beginHoldDown` fixes the end of a hold-down when it begins, 8 to 43 s ahead. The owner sends no beacon until its last 3 s,
   so nothing shows that the load has ended.
 - **Test:** `TestFastFailoverReturnsAfterBurstOfLoad`.
-- **Why it stays:** No fix has been tried. The beacons are themselves part of the load, so an earlier return could restart
-  [the overload](../../decisions/failover-overload.md). It needs the measurements of [bug 721](bug-721-unreported-owner-stays-suspended.md).
+- **Fix:** A hold-down is now only a longer timeout with fewer beacons, which ends 3 to 5 s after the last late one. The beacons become more frequent step
+  by step, so a load that does not fit shows before the timeout is short again ([decision](../../decisions/failover-adaptive-timeout.md)).
+- **Cost:** That of [bug 721](bug-721-unreported-owner-stays-suspended.md).

@@ -4,10 +4,11 @@
 - **How it showed:** With all false reports suppressed, three runs still had 0, 199 and 284 expired terms. Most were in the first seconds of the warm-up, and their servers acquired them again within 0.2 to 4 s.
 - **Cause:** F7 forbids a suspended term any request of its own. If the requests of its move to another group are lost, or a new term is attached at a bare majority of which one member is slow, the term ends.
   The owner must assume that every lapse was reported, although the monitor's reply names its latest report. [Requests that only wait](../../decisions/failover-moving-terms.md) no longer end a term.
-- **Tests:** `TestMovingTermSurvivesUnreportedLapse` and `TestSuspendedMoveCreatesNoRecord` show the fix for moving terms.
-  `TestTermAtBareMajoritySurvivesUnreportedLapse` marks the other case.
+- **Tests:** `TestMovingTermSurvivesUnreportedLapse`, `TestSuspendedMoveCreatesNoRecord` and `TestTermAtBareMajoritySurvivesUnreportedLapse`. Mutants
+  remove each condition of both fixes.
+- **Cost:** A beacon's reply has a stamp, which adds about 15 bytes.
 
-## Moving terms are fixed
+## Moving terms
 
 A suspended term repeats the requests of its move to the members whose earlier support still lasts. A reviewer (a model) saw that the argument for
 `Ballot.mayAttach` never uses a request's send time, so such a request is no different from a delayed one. The ban protected only two things:
@@ -18,8 +19,11 @@ A suspended term repeats the requests of its move to the members whose earlier s
 
 `volease-bench random --failover --generations` failed the same one of 1,500 schedules before and after.
 
-## Why the bare majority stays
+## Terms at a bare majority
 
-A member that never had the record can have voted for another owner, so it cannot count (`TestMoveToFurtherMembersResumesNoTerm`). Only the monitor
-could confirm that it has not reported the lapse. That needs an identifier of its record in the reply, a second round trip because the first beacon
-after a lapse is flagged (F11), and a validity that can outlast its `liveness.Lease`. It changes F2 and F6, and was not built.
+A member that never had the record can have voted for another owner, so it cannot count (`TestMoveToFurtherMembersResumesNoTerm`). Instead the monitor
+now confirms that it has not reported the lapse, which then needs no member's answer. [The decision](../../decisions/failover-adaptive-timeout.md#unreported-lapses)
+has the argument.
+
+A term for which fewer than a majority have a record still ends as soon as it is suspended, before the monitor can answer. That takes a
+restart of members or a change of its cell just before the lapse, and so belongs to [bug 518](../open/bug-518-failover-coincidences.md).
