@@ -8,7 +8,7 @@ type Stats struct {
 	Iterations uint64
 	// Sleeps counts the iterations after which the loop had no work left.
 	Sleeps uint64
-	// MonitorWakeups counts the iterations with a call of EnablePreemption.
+	// MonitorWakeups counts the iterations in which EnablePreemption has woken the runtime's monitor thread.
 	MonitorWakeups uint64
 }
 

@@ -36,11 +36,14 @@ func newWatchdog(getRunTime func() time.Duration, onStall func()) *watchdog {
 	return w
 }
 
-// arm makes sure that the loop is checked watchdogInterval from now, or up to one interval later.
-func (w *watchdog) arm() {
-	if w.armCount.Add(1) == 1 {
+// arm makes sure that the loop is checked watchdogInterval from now, or up to one interval later. It reports whether it has
+// started the timer.
+func (w *watchdog) arm() bool {
+	isFirst := w.armCount.Add(1) == 1
+	if isFirst {
 		w.timer.Reset(watchdogInterval)
 	}
+	return isFirst
 }
 
 func (w *watchdog) check() {
