@@ -149,6 +149,27 @@ func TestFetchMapSkipsSilentAndStaleAcceptors(t *testing.T) {
 	}
 }
 
+func TestFetchMapCountsOnlyRunningAcceptorsAsReached(t *testing.T) {
+	cluster := newTestCluster(t)
+	stale, current := cluster.startServer(t, 1, nil).member.Address.String(), cluster.startServer(t, 2, nil).member.Address.String()
+	dial := limitReachedAddresses(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == "refusing:1" {
+			return nil, errors.New("connection refused")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}, 1)
+	options := FetchOptions{NewerThan: 1, PublicKey: cluster.client.PublicKey, Keyring: cluster.client.Keyring, DialContext: dial}
+	for _, step := range []struct {
+		address   string
+		isReached bool
+	}{{"refusing:1", false}, {stale, true}, {current, false}, {stale, true}} {
+		options.Addresses = []string{step.address}
+		if _, err := FetchMap(t.Context(), options); err == nil || errors.Is(err, ErrNoNewerMap) != step.isReached {
+			t.Errorf("FetchMap from %s returned %v, expected an error with reached = %t", step.address, err, step.isReached)
+		}
+	}
+}
+
 func TestGetMapChecksOperatorSignature(t *testing.T) {
 	cluster := newTestCluster(t)
 	client := cluster.client

@@ -32,3 +32,18 @@ func TestWatchdogChecksUntilTheLoopParks(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningWatchdogReplacesMonitorWakeUps(t *testing.T) {
+	for tolerance, expectedCount := range map[time.Duration]uint64{maxUncheckedDelay: 1, time.Second: 3} {
+		loop := listenOn(t, "127.0.0.1", Config{})
+		loop.SetDelayTolerance(tolerance)
+		loop.watchdog.timer = time.NewTimer(noTimeout) // No check ends the watchdog.
+		for range 3 {
+			loop.EnablePreemption()
+			loop.iterate(&funcHandler{}, readiness{})
+		}
+		if count := loop.stats.MonitorWakeups; count != expectedCount {
+			t.Errorf("tolerance %v: %d wake-ups, expected %d", tolerance, count, expectedCount)
+		}
+	}
+}
