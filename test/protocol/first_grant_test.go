@@ -45,7 +45,29 @@ func TestContestedTermSurvivesStallInItsFirstRoundTrip(t *testing.T) {
 	testenv.ExpectFailure(t, 59, c.checkStall(c.first))
 }
 
-// S7: in a mass change, no contested term is renewed at its grant.
+// S7.
+func TestContestedTermsSurviveStallAfterMassHandover(t *testing.T) {
+	const volumeCount = 50
+	runOnCells(t, func(c *cell) {
+		holders := acquireVolumes(c.a, 0, volumeCount)
+		c.RunFor(leaseDuration)
+		standbys := acquireVolumes(c.b, 0, volumeCount)
+		c.RunFor(time.Second)
+		acquireVolumes(c.AddServer("third"), 0, volumeCount)
+		c.RunFor(time.Second)
+		for _, holder := range holders {
+			holder.Release()
+		}
+		c.waitForAllGrants(standbys, handoverTimeout)
+		c.RunFor(10 * time.Millisecond)
+		if err := c.checkStall(standbys[0]); err != nil {
+			c.t.Error(err)
+		}
+		c.requireHeld(standbys...)
+	})
+}
+
+// S7: the short first grant would not outlast the backlog of a large server.
 func TestContestedTermsOfLargeServerSurviveStallInTakeover(t *testing.T) {
 	const volumeCount = 10_000
 	t.Parallel()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkSteadyHandovers changes the cell under two servers that each hold half of the volumes, wait for the others, and
@@ -76,8 +75,10 @@ func TestHandoversDuringChangeOnMeasuredPathAreTimely(t *testing.T) {
 	}
 }
 
-// A busy server keeps its former base round trip, so SetMap's prepares pass a window of six datagrams (N4).
+// N4: a server that always has a few small requests in flight learns the longer path too.
 func TestHandoversDuringChangeAfterDelayIncreaseAreTimely(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, 375, checkSteadyHandovers(t, true))
+	if err := checkSteadyHandovers(t, true); err != nil {
+		t.Error(err)
+	}
 }

@@ -251,6 +251,14 @@ func (c *Channel) isExpiring(f *sentPacket) bool {
 // IsLoaded reports whether the node has recently taken part in a mass change.
 func (c *Channel) IsLoaded(now clock.Instant) bool { return now < c.loadedUntil }
 
+// IsCongested reports whether a new request would probably wait, for the limiter or in the network.
+func (c *Channel) IsCongested(now clock.Instant) bool {
+	return c.limiter.isReduced() || c.HasBacklog(now)
+}
+
+// IsOverloaded reports whether the node has bulk work for a network that answers late. A longer path alone is no overload.
+func (c *Channel) IsOverloaded(now clock.Instant) bool { return c.limiter.isReduced() && c.IsLoaded(now) }
+
 // HasBacklog reports whether a peer waits for the limiter.
 func (c *Channel) HasBacklog(now clock.Instant) bool {
 	for index := 2 * PriorityHigh; index < probeQueue; index++ {

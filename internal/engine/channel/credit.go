@@ -105,6 +105,8 @@ func (l *creditLimiter) hasOwnQueue(_ clock.Instant, peer *Peer) bool {
 	return peer.isLate && l.account.lateCount == 0
 }
 
+func (l *creditLimiter) isReduced() bool { return l.account.lateCount > 0 }
+
 func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *sentPacket) bool {
 	account := l.getAccount(f.priority)
 	requiredBalance := account.restingBalance / 2

@@ -17,6 +17,8 @@ type limiter interface {
 	getMinPendingCount(now clock.Instant, peer *Peer, priority Priority) int
 	// hasOwnQueue reports whether only peer is behind a queue. All nodes then share that queue, and no node's limiter bounds it (N7).
 	hasOwnQueue(now clock.Instant, peer *Peer) bool
+	// isReduced reports whether late or lost answers have lowered the limit (N4).
+	isReduced() bool
 	// admitRepeat reports whether f may be repeated, and if so accounts for that.
 	admitRepeat(now clock.Instant, peer *Peer, f *sentPacket) bool
 	observeSent(now clock.Instant, peer *Peer, f *sentPacket)

@@ -17,9 +17,9 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 	for index, f := range peer.sentPackets {
 		if f.packet == header.Packet && f.reply.add(header) {
 			received.priority = f.priority
-			beginsPeriod = f.priority == PriorityHeartbeat && f.wasIdle
+			beginsPeriod = f.priority == PriorityHeartbeat && f.wasUnloaded
 			if f.priority == PriorityHeartbeat && peer.BaseRoundTrip() == 0 {
-				peer.SetBaseRoundTrip(c.estimateFirstBase(received.roundTrip, f.wasIdle))
+				peer.SetBaseRoundTrip(c.estimateFirstBase(received.roundTrip, f.wasUnloaded))
 			}
 			c.acknowledge(now, peer, index, header.SentAt)
 			break
@@ -28,10 +28,10 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 	c.observeAnswer(now, peer, received, beginsPeriod)
 }
 
-// estimateFirstBase serves a node that may never be idle. Its sample can include its own queue, unlike the
+// estimateFirstBase serves a node that may always be loaded. Its sample can include its own queue, unlike the
 // shortest round trip to any peer.
-func (c *Channel) estimateFirstBase(roundTrip time.Duration, wasIdle bool) time.Duration {
-	if wasIdle {
+func (c *Channel) estimateFirstBase(roundTrip time.Duration, wasUnloaded bool) time.Duration {
+	if wasUnloaded {
 		return roundTrip
 	}
 	return min(roundTrip, c.roundTrip.getBase())

@@ -67,8 +67,8 @@ type sentPacket struct {
 	cost                        int
 	sentAt, repeatAt, timeoutAt clock.Instant
 	repeatCount                 int
-	// wasIdle tells that the node had only heartbeats to send.
-	wasIdle bool
+	// wasUnloaded tells that the node had only heartbeats in flight, or small datagrams in a window of full size.
+	wasUnloaded bool
 	// isLarge tells that the datagram may exceed wire.SmallDatagramSize.
 	isLarge bool
 	// isBulk tells that the datagram is part of a mass change.

@@ -7,14 +7,14 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 )
 
-// basePeriodCount is the number of idle periods over which the base round trip is the minimum.
+// basePeriodCount is the number of periods over which the base round trip is the minimum.
 const basePeriodCount = 3
 
 // roundTripEstimator smooths one peer's round trips as RFC 9002, section 5, does.
 type roundTripEstimator struct {
 	latest, smoothed, variation time.Duration
 	// periodMinimums has the shortest sample of each recent period, the current one first. A period begins with
-	// a heartbeat of an idle node, so load can lower the base but not raise it (N4).
+	// a heartbeat of an unloaded node, so load can lower the base but not raise it (N4).
 	periodMinimums [basePeriodCount]time.Duration
 }
 

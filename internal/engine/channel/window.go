@@ -59,6 +59,8 @@ func newWindowLimiter(c *Channel) *windowLimiter {
 
 func (l *windowLimiter) getMaxSize() int { return l.channel.config.SlotCount * slotSize }
 
+func (l *windowLimiter) isReduced() bool { return l.window.size < l.getMaxSize() }
+
 func (l *windowLimiter) getWindow(priority Priority) *window {
 	if priority == PriorityHeartbeat {
 		return &l.heartbeatWindow
@@ -135,8 +137,8 @@ func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *sentPacket
 	if f.isBulk {
 		l.channel.observeLoad(now)
 	}
-	f.wasIdle = l.window.used == 0
-	if f.wasIdle && now.Sub(l.answeredAt) > timing.LocalRoundTrip {
+	f.wasUnloaded = l.window.used == 0 || (!l.channel.IsLoaded(now) && !l.isReduced())
+	if l.window.used == 0 && now.Sub(l.answeredAt) > timing.LocalRoundTrip {
 		l.window.size = min(l.window.size, l.getMaxSize()) // Many nodes may start their next burst together.
 	}
 	if !peer.IsResponsive() {

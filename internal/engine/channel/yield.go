@@ -18,14 +18,19 @@ type yieldPeriod struct {
 	endsAt, minEndsAt clock.Instant
 }
 
-// HasTimelyBacklog reports whether a peer that is not late waits for the limiter. Yielding does not help a slow peer.
-func (c *Channel) HasTimelyBacklog(now clock.Instant) bool {
+// NeedsCapacity reports whether the node's lookups should yield to this channel. That does not help a minority of slow peers.
+func (c *Channel) NeedsCapacity(now clock.Instant) bool {
+	return c.IsOverloaded(now) || c.hasTimelyBacklog(now)
+}
+
+// hasTimelyBacklog reports whether a peer that is not late waits for the limiter.
+func (c *Channel) hasTimelyBacklog(now clock.Instant) bool {
 	return c.HasBacklog(now) && slices.ContainsFunc(c.queues[2*PriorityHigh:probeQueue], func(peers queue[*Peer]) bool {
 		return slices.ContainsFunc(peers.list(), func(peer *Peer) bool { return !peer.isLate })
 	})
 }
 
-// ObserveLeaseBacklog tells a channel of wire.LayerLookup the result of HasTimelyBacklog for the node's lease channel.
+// ObserveLeaseBacklog tells a channel of wire.LayerLookup the result of NeedsCapacity for the node's lease channel.
 func (c *Channel) ObserveLeaseBacklog(now clock.Instant, hasBacklog bool) {
 	switch y := &c.yield; {
 	case hasBacklog && y.endsAt != clock.Never:

@@ -49,15 +49,15 @@ func (p *Proposer) becomeProposing(now clock.Instant, v *volume) {
 	v.partialSince = now
 	v.takeAttemptSlot()
 	v.ballot.IsMonitored = v.claim.KeepAliveTimeout > 0
-	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, p.usesShortFirstGrant(v))
+	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, p.usesShortFirstGrant(now, v))
 	p.requester.send(v, v.getActiveMembers()|v.promised)
 	v.cell.Mark(p.requester.deferredQueue, ^v.getActiveMembers()&^v.promised, v.getHandle())
 	p.scheduleAttemptReview(now, v)
 }
 
 // usesShortFirstGrant reports whether the attempt of v, if it fails, is to block the other candidates only briefly (S7).
-func (p *Proposer) usesShortFirstGrant(v *volume) bool {
-	return v.isContested && p.claimCount <= maxClaimsForShortFirstGrant
+func (p *Proposer) usesShortFirstGrant(now clock.Instant, v *volume) bool {
+	return v.isContested && p.claimCount <= maxClaimsForShortFirstGrant && !p.channel.IsOverloaded(now)
 }
 
 // raiseBallot continues an attempt with a higher counter. That replaces its records, so it needs no release (R1).
@@ -67,7 +67,7 @@ func (p *Proposer) raiseBallot(now clock.Instant, v *volume) {
 		return
 	}
 	v.beginState(stateProposing, p.counters.draw(v))
-	p.renewer.RestartAttempt(now, &v.ballot, p.usesShortFirstGrant(v))
+	p.renewer.RestartAttempt(now, &v.ballot, p.usesShortFirstGrant(now, v))
 	p.requester.send(v, v.cell.AllMembers())
 }
 

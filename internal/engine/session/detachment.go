@@ -26,7 +26,7 @@ type detachment struct {
 // Detach ends the renewal of one term, which keeps its deadline and is not released. A large group is renewed as before.
 func (r *Renewer) Detach(b *Ballot) {
 	g := b.group
-	if g == nil || g.hasUnreleasedRecord || len(g.ballots) <= maxMovedGroupSize {
+	if g == nil || g.isEnding() || len(g.ballots) <= maxMovedGroupSize {
 		r.StopRenewal(b)
 		return
 	}

@@ -95,9 +95,11 @@ type Group struct {
 	firstGrantAt clock.Instant
 	createdAt    clock.Instant
 	isContested  bool
-	// hasUnreleasedRecord is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
+	// hasUnreleasedRecord is set once a term has left without a release. A renewal would extend its records.
 	hasUnreleasedRecord bool
-	isChanged           bool
+	// hasFailedAttempt is set once an attempt has left. Its records stay until its release or its next ballot arrives.
+	hasFailedAttempt bool
+	isChanged        bool
 	// detachments holds those that some member may not have acknowledged. hadDetachment stays set, because a resumed term
 	// may have a record in the group for good.
 	detachments   []*detachment
@@ -136,6 +138,12 @@ func (g *Group) Retire() { g.hasUnreleasedRecord = true }
 func (g *Group) isNewInitialGroup() bool { return g.id < mergedGroupIDOffset && g.round.count == 0 }
 
 func (g *Group) hasAttempt() bool { return g.termCount < len(g.ballots) }
+
+// hasAttemptRecord reports whether a renewal of g may extend the record of a ballot that has not won.
+func (g *Group) hasAttemptRecord() bool { return g.hasAttempt() || g.hasFailedAttempt }
+
+// isEnding reports whether g may have the record of a ballot that has left, so that its terms are to move.
+func (g *Group) isEnding() bool { return g.hasUnreleasedRecord || g.hasFailedAttempt }
 
 func (g *Group) add(b *Ballot) {
 	b.group = g
@@ -346,6 +354,9 @@ func (g *Group) isIncompleteAt(members paxoslease.MemberSet) bool {
 
 // computeDuration returns D for a renewal. R7 applies to the ballot with the least time left.
 func (g *Group) computeDuration(now clock.Instant, durations paxoslease.Durations) time.Duration {
+	if g.hasAttemptRecord() {
+		return durations.ComputeRenewal(0) // Such a record has no time left, and gets no more than a new propose would give it.
+	}
 	deadline := g.earliestDeadline
 	if g.hasUnreleasedRecord || len(g.detachments) > 0 {
 		deadline = min(deadline, g.round.startDeadline) // The unreleased record has gained nothing from this round.

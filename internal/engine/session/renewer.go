@@ -108,12 +108,13 @@ func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
 
 // takesBallots reports whether g, which may be nil, is in c, has room and will be renewed.
 func (g *Group) takesBallots(c *Cell) bool {
-	return g != nil && g.cell == c && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasUnreleasedRecord
+	return g != nil && g.cell == c && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.isEnding()
 }
 
 // takesAttempts closes an initial group early enough for its attempts to be decided before its first early renewal.
+// A contested term does not wait for later attempts.
 func (g *Group) takesAttempts(now clock.Instant, c *Cell) bool {
-	return g.takesBallots(c) && g.round.count == 0 && now.Sub(g.createdAt) < g.firstGrant/8
+	return g.takesBallots(c) && g.round.count == 0 && (!g.isContested || g.termCount == 0) && now.Sub(g.createdAt) < g.firstGrant/8
 }
 
 // BeginAttempt puts a new ballot into an initial group of c.
@@ -199,7 +200,7 @@ func (r *Renewer) BeginTerm(now clock.Instant, b *Ballot, deadline *Deadline) {
 	}
 	g.countTerm(b)
 	// A contested first grant is short only so that a failed attempt blocks nobody for long.
-	if g.isContested && !g.hasAttempt() && !r.table.IsLoaded(now) {
+	if g.isContested && !g.hasAttempt() && g.round.count == 0 {
 		g.round.isExpedited = true
 	}
 	r.observeTerm(g)
@@ -228,7 +229,7 @@ func (r *Renewer) Release(now clock.Instant, b *Ballot) {
 	r.Leave(b)
 	g.round.releasedCount++
 	// R6: a record that is attached to a group without unreleased records or detachments belongs to a ballot that has ended.
-	if len(g.ballots) == 0 && !g.hasUnreleasedRecord && !g.hadDetachment && g.round.releasedCount >= minGroupReleaseSize {
+	if len(g.ballots) == 0 && !g.isEnding() && !g.hadDetachment && g.round.releasedCount >= minGroupReleaseSize {
 		r.releases.begin(now, g)
 	}
 }
@@ -239,7 +240,7 @@ func (r *Renewer) Leave(b *Ballot) {
 	if g == nil {
 		return
 	}
-	g.hasUnreleasedRecord = g.hasUnreleasedRecord || b.deadline == nil
+	g.hasFailedAttempt = g.hasFailedAttempt || b.deadline == nil
 	g.remove(b)
 	r.markChanged(g)
 	if len(g.ballots) == 0 {

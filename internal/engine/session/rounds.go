@@ -50,7 +50,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 	if g != nil && g.needsCheck() {
 		r.checkTerms(now, g)
 	}
-	if g != nil && g == b.group && (g.hasUnreleasedRecord || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
+	if g != nil && g == b.group && (g.isEnding() || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
 		r.moveTerm(now, b, g.cell, false)
 	}
 }
@@ -90,9 +90,9 @@ func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 
 func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, isSelected func(*Group) bool) {
 	due, _ := r.earlyRenewals.PopDue(now)
-	// An initial group with undecided attempts waits for its own early renewal, because its terms would have to move.
+	// An initial group with undecided attempts waits for its own first renewal, because its terms may have to move.
 	isDue := func(g *Group) bool {
-		return g.termCount > 0 && g.postponed.roundQueue == nil && (g == due || (isSelected(g) && !g.hasAttempt()))
+		return g.termCount > 0 && g.postponed.roundQueue == nil && (g == due || (isSelected(g) && (!g.hasAttempt() || g.round.count > 0)))
 	}
 	for g := range r.groups.All {
 		switch {
@@ -103,13 +103,14 @@ func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, i
 			r.reorganize(now, g)
 		}
 	}
+	minTimeLeft := r.computeMinTimeLeft(now)
 	for g := range r.groups.All {
 		if isDue(g) {
 			members := g.cell.AllMembers()
 			if sendQueue == r.earlyQueue && g.isRampingAtActiveMembers() {
 				members = g.cell.Active | g.findExpiringMembers(r.table.FindNextTick().Add(timing.ExtensionSlack))
 			}
-			isUrgent := sendQueue == r.tickQueue || g == due || g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft
+			isUrgent := sendQueue == r.tickQueue || g == due || g.earliestDeadline.Sub(now) < minTimeLeft
 			r.beginRound(now, g)
 			if isUrgent {
 				r.sendRound(now, g, sendQueue, members)
@@ -119,6 +120,15 @@ func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, i
 		}
 	}
 	r.scheduleChanged(now)
+}
+
+// computeMinTimeLeft returns the time left below which an early renewal does not wait for another datagram. Unless
+// datagrams are scarce, a new term soon survives the same stall as one that is fully extended (S7).
+func (r *Renewer) computeMinTimeLeft(now clock.Instant) time.Duration {
+	if r.table.config.Channel.IsCongested(now) {
+		return timing.UrgentTimeLeft
+	}
+	return max(timing.UrgentTimeLeft, 2*r.table.Durations().RenewInterval)
 }
 
 // sendRound makes members get the renewal of g. A term with little time left does not wait for their
@@ -134,7 +144,7 @@ func (r *Renewer) sendRound(now clock.Instant, g *Group, sendQueue *channel.Send
 
 // mayReorganize reports whether reorganize may read each ballot, other than for a merge, which admitMerge paces.
 func (g *Group) mayReorganize() bool {
-	return g.mayNeedCheck() || g.hasAttempt() || g.hasUnreleasedRecord || len(g.detachments) > 0
+	return g.mayNeedCheck() || g.hasAttempt() || g.isEnding() || len(g.detachments) > 0
 }
 
 // reorganize removes the terms that must not be renewed, and moves the others if the group has to end.
@@ -147,8 +157,10 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 		return
 	}
 	shouldMerge := !r.liveness.IsEnabled() && r.admitMerge(now, g)
-	// R7: the records of an undecided attempt must not gain the expiry of a renewal.
-	if !shouldMerge && !g.hasAttempt() && !g.hasUnreleasedRecord {
+	// R7: the records of attempts limit each renewal to a first grant. That is better than a move in a congested
+	// network, where every term would need requests of its own before its deadline (P7).
+	shouldLeaveAttempts := g.hasAttemptRecord() && !r.table.config.Channel.IsCongested(now)
+	if !shouldMerge && !shouldLeaveAttempts && !g.hasUnreleasedRecord {
 		return
 	}
 	r.Counters.GroupsMoved++
