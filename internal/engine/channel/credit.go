@@ -107,6 +107,8 @@ func (l *creditLimiter) hasOwnQueue(_ clock.Instant, peer *Peer) bool {
 
 func (l *creditLimiter) isReduced() bool { return l.account.lateCount > 0 }
 
+func (l *creditLimiter) isMostlyLate() bool { return l.account.lateCount == maxLateCount }
+
 func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *sentPacket) bool {
 	account := l.getAccount(f.priority)
 	requiredBalance := account.restingBalance / 2

@@ -19,6 +19,8 @@ type limiter interface {
 	hasOwnQueue(now clock.Instant, peer *Peer) bool
 	// isReduced reports whether late or lost answers have lowered the limit (N4).
 	isReduced() bool
+	// isMostlyLate reports whether most recent answers were late, which a minority of slow peers does not explain.
+	isMostlyLate() bool
 	// admitRepeat reports whether f may be repeated, and if so accounts for that.
 	admitRepeat(now clock.Instant, peer *Peer, f *sentPacket) bool
 	observeSent(now clock.Instant, peer *Peer, f *sentPacket)

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
@@ -42,6 +43,8 @@ type windowLimiter struct {
 	window, heartbeatWindow   window
 	probeBudget, repeatBudget budget
 	answeredAt, stalledAt     clock.Instant
+	// lateAnswers has a bit for each of the latest answers, which is set if it was late.
+	lateAnswers uint8
 	// latePeer gave the latest late answer, at lateAt. otherLateAt is the time of the latest from any other peer.
 	latePeer            *Peer
 	lateAt, otherLateAt clock.Instant
@@ -60,6 +63,8 @@ func newWindowLimiter(c *Channel) *windowLimiter {
 func (l *windowLimiter) getMaxSize() int { return l.channel.config.SlotCount * slotSize }
 
 func (l *windowLimiter) isReduced() bool { return l.window.size < l.getMaxSize() }
+
+func (l *windowLimiter) isMostlyLate() bool { return 2*bits.OnesCount8(l.lateAnswers) > 8 }
 
 func (l *windowLimiter) getWindow(priority Priority) *window {
 	if priority == PriorityHeartbeat {
@@ -161,6 +166,7 @@ func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *sentPacket
 func (l *windowLimiter) observeAnswer(now clock.Instant, peer *Peer, received answer) {
 	l.answeredAt = now
 	peer.isLate = received.computeQueueDelay(peer.BaseRoundTrip()) > timing.MaxQueueDelay
+	l.lateAnswers <<= 1
 	if peer.isLate {
 		l.observeLateAnswer(now, peer)
 	} else {
@@ -191,6 +197,7 @@ func (l *windowLimiter) observeDelivery(now clock.Instant, peer *Peer, f *sentPa
 }
 
 func (l *windowLimiter) observeLateAnswer(now clock.Instant, peer *Peer) {
+	l.lateAnswers |= 1
 	if peer != l.latePeer {
 		l.latePeer = peer
 		l.otherLateAt = l.lateAt
