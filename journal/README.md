@@ -134,7 +134,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
-  [375](bugs/open/bug-375-cell-change-delays-handovers.md)
+  [375](bugs/fixed/bug-375-cell-change-delays-handovers.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),

@@ -257,7 +257,9 @@ func (c *Channel) IsCongested(now clock.Instant) bool {
 }
 
 // IsOverloaded reports whether the node has bulk work for a network that answers late. A longer path alone is no overload.
-func (c *Channel) IsOverloaded(now clock.Instant) bool { return c.IsLoaded(now) && c.limiter.isMostlyLate() }
+func (c *Channel) IsOverloaded(now clock.Instant) bool {
+	return c.IsLoaded(now) && c.limiter.isMostlyLate()
+}
 
 // HasBacklog reports whether a peer waits for the limiter.
 func (c *Channel) HasBacklog(now clock.Instant) bool {
