@@ -133,8 +133,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md),
   [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
-  [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
-  [375](bugs/fixed/bug-375-cell-change-delays-handovers.md)
+  [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
@@ -308,6 +307,7 @@ the history of expirations.
   [77](bugs/fixed/bug-77-small-mtu.md), [105](bugs/fixed/bug-105-groups-merge-together.md),
   [107](bugs/fixed/bug-107-concurrent-map-downloads.md), [108](bugs/fixed/bug-108-preemption-after-answers.md),
   [112](bugs/fixed/bug-112-readers-delay-handovers.md), [128](bugs/fixed/bug-128-unknown-base-round-trip.md),
+  [375](bugs/fixed/bug-375-cell-change-delays-handovers.md),
   [130](bugs/fixed/bug-130-peer-questions-starve-cell.md), [171](bugs/fixed/bug-171-probe-budget-after-queue.md),
   [460](bugs/fixed/bug-460-large-owner-stalls-acceptor.md)
 - **The runtime preempted the goroutine that serves a starved loop:** [581](bugs/fixed/bug-581-polling-start-preempted.md)
