@@ -56,7 +56,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R2 majority", "TestMinorityCannotExtendLease", anyFailure,
 			replace("engine/paxoslease/quorum", "return 2*bits.OnesCount16", "return 4*bits.OnesCount16")),
 		detectByTrace("R2 no grant past deadline", "TestAcceptancesPastTheirDeadlineGrantNothing", "a reported a win",
-			replace("engine/session/renewer", "b.SupportedUntil().Sub(now) >= b.group.computeMinSupport(now)", "b.SupportedUntil() != 0")),
+			replace("engine/session/renewer", "b.SupportedUntil().Sub(now) >= b.group.firstGrant/2", "b.SupportedUntil() != 0")),
 		detectByTrace("R2 expiry is final", "TestRepliesAfterDeadlineDoNotReviveTerm", revival,
 			replace("engine/proposer/proposer", "p.renewer.ExpireDue(now)", "")),
 		detectByTrace("R2 compared at every use", "TestFirstCheckAfterSuspendFails", anyFailure,

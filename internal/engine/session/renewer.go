@@ -158,22 +158,13 @@ func (r *Renewer) UpdateFirstGrant(now clock.Instant, b *Ballot) {
 	}
 }
 
-// IsGrantable reports whether a majority supports the attempt for at least half a first grant. With less, its first
+// IsGrantable reports whether a majority supports the attempt for half a first grant. With less, its first
 // renewal might not arrive in time (S5). The term must also be valid at once (F6).
 func (b *Ballot) IsGrantable(now clock.Instant) bool {
 	if validity := b.attachment.validity.Load(); validity != nil && now >= validity.GetDeadline() {
 		return false
 	}
-	return b.SupportedUntil().Sub(now) >= b.group.computeMinSupport(now)
-}
-
-// computeMinSupport returns the time left that a grant needs. Behind a queue, a renewal may be lost and is not
-// repeated early, so the attempt waits instead (P7).
-func (g *Group) computeMinSupport(now clock.Instant) time.Duration {
-	if g.renewer.table.config.Channel.IsCongested(now) {
-		return max(g.firstGrant/2, min(g.firstGrant*3/4, 4*g.cell.ComputeRoundTrip()))
-	}
-	return g.firstGrant / 2
+	return b.SupportedUntil().Sub(now) >= b.group.firstGrant/2
 }
 
 // computeProposeDuration returns D for the propose of an attempt. Retransmissions extend its records by at most
