@@ -124,6 +124,14 @@ func TestLostHandleIsEncodedFromCurrentState(t *testing.T) {
 	}
 }
 
+// N5: the handles that do not fit a probe wait for its answer.
+func TestUrgentBacklogSendsOneProbe(t *testing.T) {
+	n := newTestNode(t, 1, wire.LayerLookup)
+	n.Suspect(n.peers[0])
+	n.markHandles(PriorityUrgent, maxProbeSize, n.peers...)
+	n.requireSent(time.Millisecond, 1)
+}
+
 // N2.
 func TestOnlyCompleteReplyAcknowledgesRequest(t *testing.T) {
 	n := newTestNode(t, 1, wire.LayerLease)

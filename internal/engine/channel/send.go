@@ -41,7 +41,8 @@ func (c *Channel) sendProbe(now clock.Instant, peer *Peer) {
 	isUrgent := slices.ContainsFunc(c.sendQueues, func(sendQueue *SendQueue) bool {
 		return sendQueue.priority == PriorityUrgent && peer.countPending(sendQueue) > 0
 	})
-	if len(peer.sentPackets) > 0 && !isUrgent {
+	// The urgent handles that have not fit this instant's probe would otherwise replace it without end.
+	if count := len(peer.sentPackets); count > 0 && (!isUrgent || peer.sentPackets[count-1].sentAt == now) {
 		return
 	}
 	c.declareAllLost(peer)
