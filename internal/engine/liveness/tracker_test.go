@@ -200,6 +200,19 @@ func TestTimeoutFollowsDelays(t *testing.T) {
 	}
 }
 
+func TestHorizonStaysAheadBetweenRareBeacons(t *testing.T) {
+	f := newFixture(t)
+	f.delayBeacon(30 * millisecond)
+	f.isMonitorDown = true
+	f.delayBeacon(2 * time.Second)
+	f.runUntilState(StateFallback, time.Second)
+	for range 5 * time.Second / millisecond {
+		if f.runFor(millisecond); f.horizon.Sub(f.now) < timeout-2*millisecond {
+			t.Fatalf("the horizon is %s ahead, expected %s", f.horizon.Sub(f.now), timeout)
+		}
+	}
+}
+
 func TestLastingLatenessShedsBeacons(t *testing.T) {
 	f := newFixture(t)
 	start, first := f.now, len(f.sent)

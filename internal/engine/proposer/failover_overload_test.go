@@ -54,6 +54,27 @@ func TestUnreportedStarvedHolderKeepsServing(t *testing.T) {
 	}
 }
 
+// The beacons are rare, and the gap before the next monitor is longer than a fallback's first horizon.
+func TestLateHolderSurvivesDeathOfMonitor(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.starveHolder(0)
+		p.holder.Host().Resume()
+		for range 8 {
+			p.holder.Host().Pause(false)
+			p.RunFor(900 * time.Millisecond)
+			p.holder.Host().Resume()
+			p.RunFor(time.Millisecond)
+		}
+		p.findMonitor().Stop()
+		p.expectUninterruptedTerm(15 * time.Second)
+		if status := p.holder.GetStatus(); status.Counters.Suspensions != 0 || status.Failover.Fallbacks != 1 {
+			p.t.Errorf("got %d suspensions and the status %+v, expected none and one fallback", status.Counters.Suspensions, status.Failover)
+		}
+		p.holder.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
 // checkFailoverAfterBurst fails if the takeover is slow when the holder crashes 4 s after stallCount short stalls.
 func (p *failoverPair) checkFailoverAfterBurst(stallCount int) error {
 	for range stallCount {
