@@ -3,7 +3,9 @@ package inventory
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,4 +117,61 @@ func TestDeletionHoldsLockWhileAcceptorsLearnOfIt(t *testing.T) {
 	}
 	requireNoError(t, file.WaitForWriters(t.Context()))
 	requireIDs(t, file)
+}
+
+// scriptedAcceptors hold the keys for which isHeld is true. A call of hungMember fails after onTimeout.
+type scriptedAcceptors struct {
+	observedAcceptors
+	isHeld     func(placement.VolumeKey) bool
+	hungMember placement.MemberID
+	onTimeout  func()
+}
+
+func (a scriptedAcceptors) ProbeStatus(ctx context.Context, member placement.Acceptor) (control.Status, error) {
+	if member.ID == a.hungMember {
+		a.onTimeout()
+		return control.Status{}, context.DeadlineExceeded
+	}
+	return a.GetStatus(ctx, member)
+}
+
+func (a scriptedAcceptors) SelectIdleKeys(_ context.Context, _ placement.Acceptor, keys []placement.VolumeKey) ([]placement.VolumeKey, error) {
+	return slices.DeleteFunc(slices.Clone(keys), a.isHeld), nil
+}
+
+// Bug 980.
+func TestDeletionKeepsVolumeThatIsAcquiredDuringCall(t *testing.T) {
+	for _, phase := range []string{"timeout", "deletion"} {
+		synctest.Test(t, func(t *testing.T) {
+			file := newFile(t)
+			acquired, idle := createVolume(t, file, "acquired"), createVolume(t, file, "idle")
+			var isAcquired atomic.Bool
+			timeoutCount := 0
+			cluster := Cluster{scriptedAcceptors{
+				observedAcceptors: observedAcceptors{fakeAcceptors{newest: file.Map}, func() { isAcquired.Store(true) }},
+				isHeld: func(key placement.VolumeKey) bool {
+					return isAcquired.Load() && key == placement.GetVolumeKey(acquired)
+				},
+				hungMember: file.Map.Acceptors[0].ID,
+				onTimeout: func() {
+					timeoutCount++
+					time.Sleep(3 * time.Second)
+					isAcquired.Store(phase == "timeout")
+				},
+			}, file.Map}
+			deletion, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{acquired, idle})
+			if err != nil || deletion.RemovedCount != 1 || !slices.Equal(deletion.Refused, []Finding{{acquired, StateInUse}}) || timeoutCount != 1 {
+				t.Errorf("phase %s: DeleteVolumes = %+v, %v after %d timeouts; expected one removal, one refusal and one timeout", phase, deletion, err, timeoutCount)
+			}
+			requireIDs(t, file, acquired)
+		})
+	}
+}
+
+// Bug 986.
+func TestNameThatIsAnIDKeepsInventoryReadable(t *testing.T) {
+	file := newFile(t)
+	parent := createVolume(t, file, "parent")
+	requireNoError(t, os.WriteFile(file.Path, []byte("parent,"+parent.String()+"\n"), fileMode))
+	requireIDs(t, file, parent, createVolume(t, file, parent.String()), createVolume(t, file, parent.String()+" clone"))
 }

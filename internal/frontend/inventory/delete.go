@@ -1,86 +1,17 @@
 package inventory
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
-
-// ReadSelectors returns the ID, or else the name, of each listed volume.
-func (l List) ReadSelectors(ctx context.Context) (selectors []string, err error) {
-	// Any row can be a name, so only the leading rows together tell whether the first one is a title or a header.
-	input := bufio.NewReaderSize(l.Reader, maxRowSize)
-	leadingRows, _ := input.Peek(maxRowSize) // A shorter list is no error.
-	preview := newListReader(List{l.Name, bytes.NewReader(leadingRows)}, requireID)
-	_ = preview.readEntries(ctx, func(entry) error { return io.EOF }) // The second pass reports the errors.
-	checkFirstRow := requireID
-	if preview.header == nil {
-		checkFirstRow = func([]string) error { return nil }
-	}
-	err = List{l.Name, input}.readEntries(ctx, checkFirstRow, func(listed entry) error {
-		selector := cmp.Or(listed.idText, listed.name)
-		if selector == "" {
-			return listed.newError("expected the ID or the name of a volume")
-		}
-		if selectors = append(selectors, selector); len(selectors) > MaxVolumeCount {
-			return listed.newError("the list exceeds the limit of %d volumes", MaxVolumeCount)
-		}
-		return nil
-	})
-	return selectors, err
-}
-
-// ResolveSelectors returns the ID for each of selectors, which is any ID of the cluster, or the name of a volume in f.
-func (f File) ResolveSelectors(ctx context.Context, selectors []string) ([]placement.VolumeID, error) {
-	idsByName := map[string]string{}
-	for _, selector := range selectors {
-		if !hasID(selector) {
-			idsByName[string(normalizeName([]byte(selector)))] = ""
-		}
-	}
-	if len(idsByName) > 0 {
-		if err := f.findNames(ctx, idsByName); err != nil {
-			return nil, err
-		}
-	}
-	ids := make([]placement.VolumeID, len(selectors))
-	for index, selector := range selectors {
-		if idText := idsByName[string(normalizeName([]byte(selector)))]; idText != "" {
-			selector = idText
-		} else if !strings.HasPrefix(selector, placement.VolumeIDPrefix) {
-			return nil, InputError{fmt.Errorf("%s has no volume with the name %.80q", f.Path, selector)}
-		}
-		var err error
-		if ids[index], err = placement.ParseVolumeID(selector); err != nil {
-			return nil, err
-		}
-	}
-	return ids, nil
-}
-
-// findNames sets the value of each normalized name in idsByName that f has.
-func (f File) findNames(ctx context.Context, idsByName map[string]string) error {
-	var name []byte
-	return f.readEntries(ctx, func(stored entry) error {
-		name = normalizeName(placement.AppendVolumeName(name[:0], stored.idText))
-		if previous, isSelected := idsByName[string(name)]; previous != "" {
-			return stored.newError("volume %q already has an ID on an earlier line", name)
-		} else if isSelected {
-			idsByName[string(name)] = stored.idText
-		}
-		return nil
-	})
-}
 
 // Deletion is the result of Cluster.DeleteVolumes.
 type Deletion struct {
@@ -100,41 +31,132 @@ const releaseDelay = time.Second
 // DeleteVolumes deletes those of ids for which a voting majority has answered, and no voter knows a holder or a standby. It frees their
 // state at the acceptors before it removes them from the inventory at path, so an interrupted call can be repeated. It overwrites ids.
 func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placement.VolumeID) (Deletion, error) {
-	volumes, results, err := c.collectIdleVotes(ctx, ids)
-	if err == nil && volumes.hasDissentingMinority(c.Map, listVoters(c.Map, results)) {
-		time.Sleep(releaseDelay)
-		volumes, results, err = c.collectIdleVotes(ctx, volumes.ids)
+	d := &deleter{ids: ids, slowProbes: map[placement.MemberID]control.Result[control.Status]{}}
+	d.cluster = Cluster{cachedProbeClient{c.Client, d.slowProbes}, c.Map}
+	err := d.deleteVolumes(ctx, path)
+	c.Map = d.cluster.Map
+	return d.result, err
+}
+
+// cachedProbeClient returns the result in probes instead of probing an acceptor again.
+type cachedProbeClient struct {
+	AcceptorClient
+	probes map[placement.MemberID]control.Result[control.Status]
+}
+
+func (c cachedProbeClient) ProbeStatus(ctx context.Context, member placement.Acceptor) (control.Status, error) {
+	if result, isCached := c.probes[member.ID]; isCached {
+		return result.Value, result.Err
 	}
+	return c.AcceptorClient.ProbeStatus(ctx, member)
+}
+
+// deleter is one call of Cluster.DeleteVolumes. A server can acquire a volume at any time, so a new vote directly precedes each change.
+type deleter struct {
+	cluster Cluster
+	// slowProbes has the acceptors that have failed or do not answer on UDP, so that each costs at most one timeout.
+	slowProbes map[placement.MemberID]control.Result[control.Status]
+	// ids has the volumes that every vote has found idle, and volumes has one element for each.
+	ids     []placement.VolumeID
+	volumes []*indexedVolume
+	result  Deletion
+}
+
+func (d *deleter) deleteVolumes(ctx context.Context, path string) error {
+	// The first vote precedes the lock, so that other commands wait neither for a release nor for a hung acceptor.
+	if err := d.selectIdleVolumes(ctx, true); err != nil || len(d.ids) == 0 {
+		return err
+	}
+	file := File{path, d.cluster.Map}
+	if errors.Is(file.checkExists(), ErrNoInventory) {
+		d.sendDeletions(ctx)
+		d.result.UnlistedCount = len(d.ids)
+		return ctx.Err()
+	}
+	unlock, err := file.lock(ctx) // It covers the calls too, so that WaitForWriters outlasts a deletion that an acceptor reports.
 	if err != nil {
-		return Deletion{}, err
+		return err
 	}
-	deleted, refused := volumes.selectIdleVolumes(c.Map, listVoters(c.Map, results))
-	failures := map[placement.MemberID]error{} // A second call would wait for the same timeout.
-	for index, result := range results {
-		failures[c.Map.Acceptors[index].ID] = result.Err
+	defer unlock()
+	if err := d.selectIdleVolumes(ctx, false); err != nil {
+		return err
 	}
-	file := File{path, c.Map}
-	hasRows := len(deleted) > 0 && !errors.Is(file.checkExists(), ErrNoInventory)
-	if hasRows {
-		unlock, err := file.lock(ctx) // It covers the calls too, so that WaitForWriters outlasts a deletion that an acceptor reports.
+	d.sendDeletions(ctx)
+	for len(d.ids) > 0 {
+		idleCount := len(d.ids)
+		replacement, removedCount, err := File{path, d.cluster.Map}.prepareRemoval(ctx, d.volumes)
 		if err != nil {
-			return Deletion{}, err
+			return err
 		}
-		defer unlock()
+		if err = d.selectIdleVolumes(ctx, false); err == nil && len(d.ids) == idleCount {
+			d.result.RemovedCount, d.result.UnlistedCount = removedCount, idleCount-removedCount
+			return replacement.Commit()
+		}
+		if replacement.Discard(); err != nil {
+			return err
+		}
 	}
-	acknowledgements := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (struct{}, error) {
-		return struct{}{}, c.sendKeys(member, deleted, func(keys []placement.VolumeKey) error {
-			if err := failures[member.ID]; err != nil {
+	return nil
+}
+
+// selectIdleVolumes moves the volumes that are not idle from ids to result.Refused. It needs every voter's consent, because a server
+// that is cut off from a majority still runs. It repeats a vote in which one acceptor's timeout has outdated the other answers.
+func (d *deleter) selectIdleVolumes(ctx context.Context, awaitsRelease bool) error {
+	index, results, err := d.cluster.collectIdleVotes(ctx, d.ids)
+	if err != nil {
+		return err
+	}
+	m := d.cluster.Map
+	voters := listVoters(m, results)
+	d.ids = index.ids
+	if d.recordSlowProbes(results) {
+		return d.selectIdleVolumes(ctx, awaitsRelease)
+	}
+	if awaitsRelease && index.hasDissentingMinority(m, voters) {
+		time.Sleep(releaseDelay)
+		return d.selectIdleVolumes(ctx, false)
+	}
+	d.ids, d.volumes, d.result.NonVoterErr = index.ids[:0], nil, cmp.Or(d.result.NonVoterErr, findNonVoter(m, results))
+	for position, volume := range index.volumes {
+		switch id := index.ids[position]; {
+		case !hasQuorum(&m.Cells[volume.Cell], voters[volume.Cell]):
+			d.result.Refused = append(d.result.Refused, Finding{id, StateNoMajority})
+		case volume.evidence != voters[volume.Cell]:
+			d.result.Refused = append(d.result.Refused, Finding{id, StateInUse})
+		default:
+			d.ids, d.volumes = append(d.ids, id), append(d.volumes, volume)
+		}
+	}
+	return nil
+}
+
+// recordSlowProbes reports whether results have added an acceptor to slowProbes.
+func (d *deleter) recordSlowProbes(results []control.Result[answer[[]placement.VolumeKey]]) bool {
+	previousCount := len(d.slowProbes)
+	for index, result := range results {
+		if status := result.Value.status; result.Err != nil || status.State == control.StateUDPUnreachable {
+			d.slowProbes[d.cluster.Map.Acceptors[index].ID] = control.Result[control.Status]{Value: status, Err: result.Err}
+		}
+	}
+	return len(d.slowProbes) > previousCount
+}
+
+func (d *deleter) sendDeletions(ctx context.Context) {
+	c := &d.cluster
+	results := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (struct{}, error) {
+		return struct{}{}, c.sendKeys(member, d.volumes, func(keys []placement.VolumeKey) error {
+			if err := d.slowProbes[member.ID].Err; err != nil {
 				return err
 			}
 			return c.Client.DeleteVolumes(ctx, member, keys)
 		})
 	})
-	removedCount, err := 0, ctx.Err()
-	if hasRows {
-		removedCount, err = file.removeVolumes(ctx, deleted)
+	d.result.AcceptorErr = findFailure(c.Map, results)
+	for index, result := range results {
+		if errors.Is(result.Err, context.DeadlineExceeded) {
+			d.slowProbes[c.Map.Acceptors[index].ID] = control.Result[control.Status]{Err: result.Err}
+		}
 	}
-	return Deletion{removedCount, len(deleted) - removedCount, refused, findFailure(c.Map, acknowledgements), findNonVoter(c.Map, results)}, err
 }
 
 // collectIdleVotes sets the evidence of each volume to the voters that know neither a holder nor a standby.
@@ -187,28 +209,13 @@ func (v volumeIndex) hasDissentingMinority(m *placement.Map, voters []memberSet)
 	})
 }
 
-// selectIdleVolumes needs every voter's consent, because a server that is cut off from a majority still runs.
-func (v volumeIndex) selectIdleVolumes(m *placement.Map, voters []memberSet) (idle []*indexedVolume, others []Finding) {
-	for index, volume := range v.volumes {
-		switch {
-		case !hasQuorum(&m.Cells[volume.Cell], voters[volume.Cell]):
-			others = append(others, Finding{v.ids[index], StateNoMajority})
-		case volume.evidence != voters[volume.Cell]:
-			others = append(others, Finding{v.ids[index], StateInUse})
-		default:
-			idle = append(idle, volume)
-		}
-	}
-	return idle, others
-}
-
-// removeVolumes needs the lock.
-func (f File) removeVolumes(ctx context.Context, volumes []*indexedVolume) (removedCount int, err error) {
+// prepareRemoval writes a replacement for the file that lacks volumes. The caller must hold the lock.
+func (f File) prepareRemoval(ctx context.Context, volumes []*indexedVolume) (replacement atomicfile.Replacement, removedCount int, err error) {
 	isRemovedByKey := make(map[placement.VolumeKey]bool, len(volumes))
 	for _, volume := range volumes {
 		isRemovedByKey[volume.Key] = false
 	}
-	err = f.rewrite(ctx, func(stored entry) (isKept bool, err error) {
+	replacement, err = f.prepareRewrite(ctx, func(stored entry) (isKept bool, err error) {
 		id, err := stored.resolveID(f.Map)
 		isRemoved, isDeleted := isRemovedByKey[placement.GetVolumeKey(id)]
 		if isDeleted && !isRemoved {
@@ -217,5 +224,5 @@ func (f File) removeVolumes(ctx context.Context, volumes []*indexedVolume) (remo
 		}
 		return !isDeleted, err
 	}, func(*listReader, io.Writer) error { return nil })
-	return removedCount, err
+	return replacement, removedCount, err
 }

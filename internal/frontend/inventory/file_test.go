@@ -128,8 +128,9 @@ func TestChangesKeepColumnsAndCommentsOfEditedInventory(t *testing.T) {
 		requireNoError(t, os.WriteFile(file.Path, []byte(content), 0o600))
 		added := createVolume(t, file, "added; 1")
 		requireIDs(t, file, deleted, createVolume(t, file, "kept"), added)
-		removedCount, err := file.removeVolumes(t.Context(), []*indexedVolume{{VolumeRef: placement.VolumeRef{Key: placement.GetVolumeKey(deleted)}}, {}})
+		replacement, removedCount, err := file.prepareRemoval(t.Context(), []*indexedVolume{{VolumeRef: placement.VolumeRef{Key: placement.GetVolumeKey(deleted)}}, {}})
 		requireNoError(t, err)
+		requireNoError(t, replacement.Commit())
 		requireIDs(t, file, kept, added)
 		if actual := readIDFile(t, file); removedCount != 1 || !strings.Contains(actual, "alice") || !strings.HasPrefix(actual, "# eu1\nName") {
 			t.Errorf("after %d removals, %q has become %q", removedCount, content, actual)

@@ -265,5 +265,11 @@ func (r *listReader) findIDColumns(fields []string) (columns []int) {
 			columns = append(columns, index)
 		}
 	}
-	return columns
+	if len(columns) < 2 {
+		return columns
+	}
+	// A volume's name can begin with the ID of another volume.
+	return slices.DeleteFunc(columns, func(column int) bool {
+		return slices.ContainsFunc(fields, func(field string) bool { return hasIDOfName(field, fields[column]) })
+	})
 }
