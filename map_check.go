@@ -35,3 +35,20 @@ func (s *mapSource) checkVersions(ctx context.Context) {
 		}
 	}
 }
+
+// queryUnlistedSeeds tells the seeds that the map lacks which version this server has. They get none of its datagrams, and a
+// recovery from an older map could otherwise give them the cells in which it holds leases (M7).
+func (s *mapSource) queryUnlistedSeeds(ctx context.Context) {
+	for !s.client.keys.Load().IsReadOnly() {
+		if seeds := mapfetch.ListUnlistedSeeds(s.getMap(), *s.seeds.Load(), newRandom()); len(seeds) > 0 {
+			if clusterMap, err := s.fetch(ctx, seeds); err == nil { // A retired seed is no fault.
+				_ = s.adoptMap(ctx, clusterMap) // It logs its error.
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(mapfetch.UnlistedSeedInterval):
+		}
+	}
+}

@@ -107,6 +107,38 @@ func TestRecoveryRefusesMapThatIsOlderThanServers(t *testing.T) {
 	f.requireError("Acquire", err, nil)
 }
 
+// Bug 981.
+func TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers(t *testing.T) {
+	f := newReplacementFixture(t)
+	backup := f.copyMapFile()
+	f.denyServer("other")
+	serverMapFile := f.copyMapFile()
+	f.stopOldAcceptors()
+	f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
+	topology := f.prepareNewTopology()
+	f.startDialingAcceptors(topology.Acceptors, nil)
+	f.openServer("s1", func(settings *volease.Config) {
+		settings.MapFile, settings.Acceptors = serverMapFile, []string{topology.Acceptors[0].Address.String()}
+	})
+	_, err := f.recoverWithoutSurvivor(topology)
+	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
+}
+
+// Bug 981. The server's own acceptors answer it, so it has no other reason to request a map.
+func TestServerReportsItsVersionToUnlistedSeed(t *testing.T) {
+	f := newReplacementFixture(t)
+	expected, seed := f.denyServer("other").Version, f.prepareNewTopology().Acceptors[0]
+	f.startDialingAcceptors([]placement.Acceptor{seed}, makePartitionedDial(nil))
+	f.acquire(f.openServer("s1", func(settings *volease.Config) {
+		settings.MapFile, settings.Acceptors = f.copyMapFile(), []string{seed.Address.String()}
+	}))
+	seed.ID = placement.ComputeMemberID(seed.Name, seed.Address)
+	f.waitUntil("the seed reports the version of s1", func() bool {
+		status, _ := control.Client{Keyring: f.files.Operator.Keyring}.GetStatus(f.ctx, seed)
+		return status.RequesterMap.Version == expected
+	})
+}
+
 // Bug 750.
 func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
 	f := newReplacementFixture(t)

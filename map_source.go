@@ -236,9 +236,12 @@ func (s *mapSource) beginVersion() {
 	s.versionContext, s.endVersion = context.WithCancel(context.Background())
 }
 
+func newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
+}
+
 func (s *mapSource) listAddresses() []string {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
-	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, *s.seeds.Load(), random)
+	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, *s.seeds.Load(), newRandom())
 }
 
 func (s *mapSource) fetch(ctx context.Context, addresses []string) (*placement.Map, error) {

@@ -103,7 +103,7 @@ func explainMapError(err error) error {
 	case errors.Is(err, consensus.ErrNoQuorum):
 		return fmt.Errorf("%w; if those state directories are lost for good, see \"volease cluster recover --help\"", err)
 	case errors.Is(err, operator.ErrOutdatedMap):
-		return fmt.Errorf("%w; copy the map_file of that server over this host's, and repeat the command. If it has none, stop that server first", err)
+		return fmt.Errorf("%w; copy the map_file of that server over this host's, and repeat the command. If it has none, stop that server, and wait 2 minutes", err)
 	case errors.Is(err, controller.ErrNotLost):
 		return newUsageError("--lost: %w", err)
 	case errors.Is(err, operator.ErrOutdatedTopology):

@@ -61,10 +61,17 @@ func (c *Controller) migrateLegacyMap(v *view) error {
 // Recovery is an operator's statement, with what it needs if the enrolled directories are no majority.
 type Recovery struct {
 	Lost []placement.MemberID
-	// CheckServers, if set, returns an error if a server has a later version than m, which the acceptors of m have just received.
-	CheckServers func(m *placement.Map) error
+	// CheckServers, if set, returns an error if the acceptors of m know of a server with a map above version, which they have just received.
+	CheckServers func(m *placement.Map, version uint64) error
 	// LoadTopology, if set, gives the acceptors that replace the listed ones if all of those are lost.
 	LoadTopology func() (placement.Topology, error)
+}
+
+func (r Recovery) checkServers(m *placement.Map, version uint64) error {
+	if r.CheckServers == nil {
+		return nil
+	}
+	return r.CheckServers(m, version)
 }
 
 // DeclareLost is Recover for a caller whose map is the newest.
@@ -98,12 +105,10 @@ func (c *Controller) Recover(recovery Recovery) error {
 				return err
 			}
 			if len(others) == 0 {
-				return c.replaceAllAcceptors(v, lost, recovery.LoadTopology)
+				return c.replaceAllAcceptors(v, lost, recovery)
 			}
-			if recovery.CheckServers != nil {
-				if err := recovery.CheckServers(v.m); err != nil {
-					return err
-				}
+			if err := recovery.checkServers(v.m, v.m.Version); err != nil {
+				return err
 			}
 			return c.commitUnanimously(v, lost)
 		}
@@ -173,11 +178,11 @@ func (c *Controller) commitUnanimously(v *view, lost []placement.Acceptor) error
 
 // replaceAllAcceptors is commitUnanimously for a map without a surviving acceptor. Its version also declares the topology,
 // because only a listed acceptor can be enrolled, and the acceptors that it adds are the voters.
-func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, loadTopology func() (placement.Topology, error)) error {
-	if loadTopology == nil {
+func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, recovery Recovery) error {
+	if recovery.LoadTopology == nil {
 		return fmt.Errorf("%w: %w", consensus.ErrNoQuorum, ErrNoReplacement)
 	}
-	topology, err := loadTopology()
+	topology, err := recovery.LoadTopology()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoReplacement, err)
 	}
@@ -208,6 +213,9 @@ func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, loa
 		return err
 	}
 	if err := replaced.requireStopped(lost); err != nil {
+		return err
+	}
+	if err := recovery.checkServers(declared, v.m.Version); err != nil {
 		return err
 	}
 	directories := replaced.listDirectories()

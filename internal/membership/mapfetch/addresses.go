@@ -42,10 +42,24 @@ func ListAddresses(current *placement.Map, location string, seeds []string, rand
 	addSample(len(seeds), len(seeds), func(index int) string { return seeds[index] })
 	for index, earlyCount := firstSeedIndex, 0; firstSeedIndex > 0 && index < len(addresses) && earlyCount < maxEarlySeedCount; index++ {
 		seed := addresses[index]
-		if !slices.ContainsFunc(current.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == seed }) {
+		if !hasAddress(current, seed) {
 			earlyCount++
 			addresses = slices.Insert(slices.Delete(addresses, index, index+1), earlyCount, seed)
 		}
 	}
 	return addresses
+}
+
+// ListUnlistedSeeds returns a small random sample of the seeds that are no acceptors of current.
+func ListUnlistedSeeds(current *placement.Map, seeds []string, random *rand.Rand) (unlisted []string) {
+	for _, index := range random.Perm(len(seeds)) {
+		if len(unlisted) < maxEarlySeedCount && !hasAddress(current, seeds[index]) {
+			unlisted = append(unlisted, seeds[index])
+		}
+	}
+	return unlisted
+}
+
+func hasAddress(m *placement.Map, address string) bool {
+	return slices.ContainsFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == address })
 }

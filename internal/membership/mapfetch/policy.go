@@ -15,11 +15,13 @@ const (
 	Timeout = 5 * time.Second
 	// MinInterval separates fetches, however often they are requested.
 	MinInterval = 100 * time.Millisecond
-	// silentCellInterval separates the fetches that silent cells cause. Every reply of an acceptor
+	// SilentCellInterval separates the fetches that silent cells cause. Every reply of an acceptor
 	// would announce a newer map, so informedSilentCellInterval applies while some acceptor answers:
 	// a partition must not add TCP load to the whole fleet.
-	silentCellInterval         = 5 * time.Second
+	SilentCellInterval         = 5 * time.Second
 	informedSilentCellInterval = time.Minute
+	// UnlistedSeedInterval separates a server's fetches from the result of ListUnlistedSeeds.
+	UnlistedSeedInterval = time.Minute
 	// MaxDirectFetchCount bounds the concurrent direct fetches.
 	MaxDirectFetchCount = 16
 )
@@ -54,7 +56,7 @@ func (p *Policy) RequestSearch() bool {
 // ObserveSilentCell is RequestSearch, at a limited rate, for a cell in which no member answers. All
 // its members may have been replaced. isInformed tells that acceptors outside the cell do answer.
 func (p *Policy) ObserveSilentCell(now clock.Instant, isInformed bool) bool {
-	interval := silentCellInterval
+	interval := SilentCellInterval
 	if isInformed {
 		interval = informedSilentCellInterval
 	}

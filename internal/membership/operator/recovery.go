@@ -1,13 +1,17 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
+	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
@@ -46,22 +50,27 @@ func (s *session) runRecovery(recovery controller.Recovery) error {
 	return err
 }
 
-// checkServerMaps implements controller.Recovery.CheckServers. An acceptor without a map drops all datagrams, so it
-// first waits for one heartbeat of each server.
-func (s *session) checkServerMaps(m *placement.Map) error {
-	if err := s.Sleep(m.Timing.RenewInterval + timing.MaxRoundTrip); err != nil {
-		return err
-	}
-	newest := control.UnknownMap{Version: m.Version}
+// checkServerMaps implements controller.Recovery.CheckServers. An acceptor without a map drops all datagrams, so it first waits
+// for one heartbeat of each server. A server whose cells are all silent only requests maps, so it also waits for one of those.
+func (s *session) checkServerMaps(m *placement.Map, version uint64) error {
+	var requestWait time.Duration
 	for _, status := range s.observeStatuses(m, false).statuses {
-		for _, unknown := range status.Value.UnknownMaps {
-			if unknown.Version > newest.Version {
-				newest = unknown
-			}
+		if status.Err == nil {
+			requestWait = max(requestWait, mapfetch.SilentCellInterval-status.Value.Uptime)
 		}
 	}
-	if newest.Version > m.Version {
-		return fmt.Errorf("%w: %s has version %d, and the recovery would follow version %d", ErrOutdatedMap, newest.Server, newest.Version, m.Version)
+	if err := s.Sleep(requestWait + m.Timing.RenewInterval + timing.MaxRoundTrip); err != nil {
+		return err
+	}
+	var named, unnamed []control.UnknownMap
+	for _, status := range s.observeStatuses(m, false).statuses {
+		requester := status.Value.RequesterMap
+		named = append(named, status.Value.UnknownMaps...)
+		unnamed = append(unnamed, control.UnknownMap{Server: "the host " + requester.Host, Version: requester.Version})
+	}
+	newest := slices.MaxFunc(append(named, unnamed...), func(a, b control.UnknownMap) int { return cmp.Compare(a.Version, b.Version) })
+	if newest.Version > version {
+		return fmt.Errorf("%w: %s has version %d, and the recovery would follow version %d", ErrOutdatedMap, newest.Server, newest.Version, version)
 	}
 	return context.Cause(s.ctx)
 }

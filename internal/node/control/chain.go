@@ -22,6 +22,8 @@ type UnknownMap struct {
 type ChainStatus struct {
 	// UnknownMaps has a limited number of servers.
 	UnknownMaps []UnknownMap `json:"unknown_server_maps,omitempty"`
+	// RequesterMap is zero unless its version is above the acceptor's. Only the control API sets it.
+	RequesterMap RequesterMap `json:"requester_map,omitzero"`
 	// MissingVersion, unless 0, is a peer's later version, without which the acceptor casts no vote in some of its cells (M10).
 	MissingVersion uint64 `json:"missing_version,omitempty"`
 }

@@ -54,6 +54,7 @@ type Handler struct {
 	rejectedCount atomic.Uint64
 	pathReports   pathReportTable
 	nonces        nonceSet
+	requesterMap  requesterMapRecord
 	commitBuffer  *semaphore.Weighted
 }
 
@@ -159,9 +160,11 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 	ctx := request.Context()
 	switch request.Method + " " + request.URL.Path {
 	case "GET " + mapPath:
-		return h.serveMap(request.URL.Query())
+		return h.serveMap(request, sender)
 	case "GET " + statusPath:
-		return encodeResult(h.backend.GetControlStatus(ctx))
+		status, err := h.backend.GetControlStatus(ctx)
+		status.RequesterMap = h.requesterMap.findNewerThan(status.MapVersion)
+		return encodeResult(status, err)
 	case "GET " + recordPath:
 		volume, err := placement.ParseVolumeID(request.URL.Query().Get("volume"))
 		if err != nil {
@@ -201,13 +204,17 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 }
 
 // serveMap returns the map document, or nothing if the client's map is as new.
-func (h *Handler) serveMap(query url.Values) ([]byte, error) {
-	newerThan, err := parseUintParameter(query, "newer_than")
+func (h *Handler) serveMap(request *http.Request, sender credential) ([]byte, error) {
+	newerThan, err := parseUintParameter(request.URL.Query(), "newer_than")
 	if err != nil {
 		return nil, err
 	}
 	if m := h.backend.GetSignedMap(); m.Map != nil && m.Map.Version > newerThan {
 		return m.Document, nil
+	}
+	// Neither a reader nor a denied server may block a recovery.
+	if sender.id == 0 || sender.isServer && !h.isDenied(sender) {
+		h.requesterMap.observeRequest(request, newerThan)
 	}
 	return nil, nil
 }
