@@ -167,6 +167,20 @@ func TestKeyRotationCutsOffOmittedNodeOnlyIfForced(t *testing.T) {
 	f.runVolease(0, "3 of 3 ready", "status", "--wait", "1m", "--config=hosts/v1/lookup.yaml")
 }
 
+// Bug 984.
+func TestKeyRotationFindsOmittedServerWithMembersKeyring(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runScript(`for host in s1 s2; do cp cluster/keyring.yaml hosts/$host/credential.yaml; done`)
+	l := f.startLoad("p0/r0")
+	f.runVolease(1, "the servers s2 do not accept the new key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "v1")
+	if id := f.loadKeyring("hosts", "v1", "reader.yaml").PrimaryID; id != 1 {
+		t.Fatalf("v1 sends with key %d, which s2 lacks", id)
+	}
+	f.runVolease(0, "", "key", "rotate", "p0r0", "p0r1", "p0r2", "s1", "s2", "v1")
+	l.requireNoLeaseLost()
+}
+
 // Seven refused attempts have filled the files of the listed hosts. v1 still sends with key 1.
 func TestKeyRotationWithFullFilesKeepsKeyOfOmittedNode(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -19,6 +20,9 @@ type CensusRow struct {
 	Server string
 	// Process is the same at every acceptor. It is 0 in a row of released leases.
 	Process wire.NodeID
+	// Address and ServerID complete the wire.Contact of Process.
+	Address  netip.AddrPort
+	ServerID uint64
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
@@ -71,7 +75,7 @@ func selectPage[T any](values []T, pageIndex int) []T {
 func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	isAlive := e.sessions.isAlive(now, s)
 	return CensusRow{
-		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.aliveAt), NeedsLegacyMap: !s.readsMapFormat4,
+		Server: s.name, Process: s.getNode(), Address: s.address, ServerID: s.serverID, SilentFor: now.Sub(s.aliveAt), NeedsLegacyMap: !s.readsMapFormat4,
 		IsHeard: isAlive, LacksRenewalReply: isAlive && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
 		ConfirmedVersion: s.confirmedVersion, Failover: s.describeFailover(now),
 		IsWaiting: isAlive && s.waiterCount > 0 && s.aliveAt.Sub(s.openedAt) >= e.sessions.heartbeatTimeout,

@@ -93,7 +93,7 @@ func (r *Rotation) findPreparation() (*Rotation, error) {
 			return err != nil || !slices.Contains(file.Keys.Keys, derived.Keys[0])
 		}
 		if !slices.ContainsFunc(files, lacksKey) {
-			return &Rotation{NewKeyring: &common, fleet: r.fleet, keyFiles: r.keyFiles}, nil
+			return &Rotation{NewKeyring: &common, currentKeyring: r.currentKeyring, fleet: r.fleet, keyFiles: r.keyFiles}, nil
 		}
 	}
 	return nil, fmt.Errorf(`%s has the maximum of %d keys, and no key is in all files; run "volease hosts deploy" for the outdated hosts`,
@@ -150,14 +150,13 @@ func (r *Rotation) listNodeFiles() []KeyFile {
 	})
 }
 
-// ListOmittedServers returns those of names for which no host has a key file. The members' keyring allows any name.
-func (r *Rotation) ListOmittedServers(names []string) []string {
+// listServersWithoutCredential returns those of names whose credential no host has. It also reports whether a host has a
+// server's configuration with the members' keyring, which allows any name.
+func (r *Rotation) listServersWithoutCredential(names []string) (others []string, allowsAnyName bool) {
 	isCovered := map[string]bool{}
 	for _, file := range r.listNodeFiles() {
-		if file.Keys.IsMember() && slices.Contains(file.Users, User{}) {
-			return nil
-		}
+		allowsAnyName = allowsAnyName || file.Keys.IsMember() && slices.Contains(file.Users, User{})
 		isCovered[file.Keys.ServerName] = true
 	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isCovered[name] })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isCovered[name] }), allowsAnyName
 }

@@ -67,12 +67,15 @@ func (r *RotationRun) Run(ctx context.Context) error {
 }
 
 func (r *RotationRun) runSteps(ctx context.Context) (survey control.Survey, err error) {
+	checkKeyIsAccepted := func(survey control.Survey, editedAt time.Time) error {
+		return r.checkKeyIsAccepted(ctx, survey, editedAt)
+	}
 	for _, step := range []struct {
 		editFiles   func(context.Context) error
 		check       func(survey control.Survey, editedAt time.Time) error
 		description string
 	}{
-		{r.AddKey, r.checkKeyIsAccepted, "The acceptors and the listed hosts accept key %d."},
+		{r.AddKey, checkKeyIsAccepted, "The acceptors and the listed hosts accept key %d."},
 		{r.UseKey, r.checkOldKeysAreUnused, "They send with key %d."},
 		{r.RemoveOldKeys, r.checkOldKeysAreRemoved, "The acceptors refuse all keys but key %d."},
 	} {
@@ -132,7 +135,7 @@ func (r *RotationRun) isCutOff(acceptor placement.Acceptor) bool {
 	return r.IsForced && !r.CoversAcceptor(acceptor.Name)
 }
 
-func (r *RotationRun) checkKeyIsAccepted(survey control.Survey, editedAt time.Time) error {
+func (r *RotationRun) checkKeyIsAccepted(ctx context.Context, survey control.Survey, editedAt time.Time) error {
 	err := r.checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true })
 	var serverNames []string
 	for _, server := range survey.Fleet.Servers {
@@ -140,11 +143,20 @@ func (r *RotationRun) checkKeyIsAccepted(survey control.Survey, editedAt time.Ti
 			serverNames = append(serverNames, server.Name)
 		}
 	}
-	if omittedNames := r.ListOmittedServers(serverNames); len(omittedNames) > 0 {
+	omittedNames, allowsAnyName := r.listServersWithoutCredential(serverNames)
+	if len(omittedNames) > 0 && !allowsAnyName {
 		return errors.Join(err, fmt.Errorf("no listed host has the credential of the servers %s", control.JoinLimited(omittedNames)))
 	}
 	if time.Since(editedAt) < reloadDelay {
 		return errors.New("some nodes may not have read their key files")
+	}
+	if err != nil || len(omittedNames) == 0 {
+		return err
+	}
+	// No file tells the name of a server with the members' keyring, so only the running process can.
+	omittedNames, err = control.Client{Keyring: r.NewKeyring}.SelectServersWithoutKey(ctx, survey, omittedNames, r.currentKeyring)
+	if len(omittedNames) > 0 {
+		return fmt.Errorf("the servers %s do not accept the new key; list their hosts, and read their logs", control.JoinLimited(omittedNames))
 	}
 	return err
 }

@@ -104,7 +104,7 @@ func AddCensusRow(census control.Census, row acceptor.CensusRow) {
 		if server.ByProcess != nil {
 			server.ByProcess[row.Process] = addPathAndCounts(server.ByProcess[row.Process], row)
 		}
-		server.Processes[row.Process] = control.ProcessCensus{ConfirmedVersion: row.ConfirmedVersion, IsWaiting: row.IsWaiting}
+		server.Processes[row.Process] = control.ProcessCensus{ConfirmedVersion: row.ConfirmedVersion, IsWaiting: row.IsWaiting, Address: row.Address, ServerID: row.ServerID}
 	}
 	census[name] = addPathAndCounts(server, row)
 }

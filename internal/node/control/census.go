@@ -76,12 +76,15 @@ type ServerCensus struct {
 	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
 }
 
-// ProcessCensus is the state of one process that a change of the map depends on (C2).
+// ProcessCensus is the state of one process that a change of the map (C2) or of the key depends on.
 type ProcessCensus struct {
 	// ConfirmedVersion is its map version, or 0 if it lacks a majority of a cell's new members.
 	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
 	// IsWaiting is set if the process is a standby of some volume, and has not just started.
 	IsWaiting bool `json:"waiting,omitempty"`
+	// Address and ServerID complete its wire.Contact. Earlier releases omit them.
+	Address  netip.AddrPort `json:"address,omitzero"`
+	ServerID uint64         `json:"server_id,omitempty,string"`
 }
 
 // CellCensus counts one server's leases in one cell.

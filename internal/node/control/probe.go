@@ -41,6 +41,15 @@ func (c Client) ProbeStatus(ctx context.Context, member placement.Acceptor) (Sta
 }
 
 func listUnreachablePorts(ctx context.Context, keys *keyring.Keyring, member placement.Acceptor) ([]uint16, error) {
+	classes := []transport.Class{transport.ClassLookup}
+	if !keys.IsReadOnly() {
+		classes = []transport.Class{transport.ClassRenewal, transport.ClassAcquisition, transport.ClassLookup}
+	}
+	return probePorts(ctx, keys, wire.Contact{Node: wire.NodeID(member.ID), Address: member.Address}, wire.KindLocate, classes)
+}
+
+// probePorts returns those ports of classes at which peer does not answer a request of kind.
+func probePorts(ctx context.Context, keys *keyring.Keyring, peer wire.Contact, kind wire.Kind, classes []transport.Class) ([]uint16, error) {
 	socket, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
@@ -49,11 +58,8 @@ func listUnreachablePorts(ctx context.Context, keys *keyring.Keyring, member pla
 	var incarnation [16]byte
 	rand.Read(incarnation[:])
 	identity := wire.Identity{Sender: wire.BindOwner(incarnation, keys), Name: keys.ServerName}
-	probe := &udpProbe{socket: socket, member: member, pendingClasses: []transport.Class{transport.ClassLookup}}
+	probe := &udpProbe{socket: socket, peer: peer, kind: kind, pendingClasses: classes}
 	probe.endpoint = wire.NewEndpoint(identity, keys, probe)
-	if !keys.IsReadOnly() {
-		probe.pendingClasses = []transport.Class{transport.ClassRenewal, transport.ClassAcquisition, transport.ClassLookup}
-	}
 	for count := 0; count < probeTransmissionCount && len(probe.pendingClasses) > 0; count++ {
 		probe.sendRequests()
 		err = errors.Join(probe.receiveReplies(), ctx.Err())
@@ -63,15 +69,16 @@ func listUnreachablePorts(ctx context.Context, keys *keyring.Keyring, member pla
 	}
 	var ports []uint16
 	for _, class := range probe.pendingClasses {
-		ports = append(ports, member.Address.Port()+uint16(class))
+		ports = append(ports, peer.Address.Port()+uint16(class))
 	}
 	return ports, nil
 }
 
-// udpProbe asks one acceptor for the record of the zero key, which changes no state.
+// udpProbe asks one node about the zero key, which is no volume.
 type udpProbe struct {
 	socket         *net.UDPConn
-	member         placement.Acceptor
+	peer           wire.Contact
+	kind           wire.Kind
 	endpoint       *wire.Endpoint
 	pendingClasses []transport.Class
 }
@@ -84,8 +91,8 @@ func (p *udpProbe) Send(class transport.Class, to netip.AddrPort, payload []byte
 
 func (p *udpProbe) sendRequests() {
 	for _, class := range p.pendingClasses {
-		batch := p.endpoint.BeginRequest(p.member.Address, wire.Header{Class: class, Layer: wire.LayerLookup, Receiver: wire.NodeID(p.member.ID)})
-		batch.Append(&wire.Entry{Kind: wire.KindLocate})
+		batch := p.endpoint.BeginRequest(p.peer.Address, wire.Header{Class: class, Layer: wire.LayerLookup, Receiver: p.peer.Node, ServerID: p.peer.ServerID})
+		batch.Append(&wire.Entry{Kind: p.kind})
 		batch.Finish()
 	}
 }
@@ -104,7 +111,7 @@ func (p *udpProbe) receiveReplies() error {
 		if err != nil {
 			return err
 		}
-		// Only member knows the probe's identity, so every authentic datagram is its reply.
+		// Only peer knows the probe's identity, so every authentic datagram is its reply.
 		p.pendingClasses = slices.DeleteFunc(p.pendingClasses, func(class transport.Class) bool {
 			return p.endpoint.Open(transport.Datagram{Class: class, Payload: buffer[:size]}, new(wire.Message))
 		})
