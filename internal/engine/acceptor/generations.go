@@ -34,6 +34,8 @@ type generationTable struct {
 	clusterMap *placement.Map
 	// evictionPosition is the last position in byKey that evictIdleGenerations has tried.
 	evictionPosition uint32
+	// unsweptPageCount is the number of leading pages of byKey that freeGenerationsOfOtherCells has yet to read.
+	unsweptPageCount int
 }
 
 func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {
@@ -45,6 +47,9 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 			t.cells = append(t.cells, paxoslease.CellKnowledge{Epoch: cell.Epoch, MinProvenance: paxoslease.UnknownProvenance + 1})
 		} else if cell.Epoch != t.cells[index].Epoch {
 			previous := &t.clusterMap.Cells[index]
+			if previous.HasMember(id) && !cell.HasMember(id) {
+				t.unsweptPageCount = len(t.byKey.pages)
+			}
 			t.cells[index].Apply(paxoslease.CellChange{
 				Epoch:          cell.Epoch,
 				IsConsecutive:  cell.Epoch == t.clusterMap.Version+1 || cell.PreviousEpoch == previous.Epoch,
@@ -85,6 +90,23 @@ func (e *Engine) evictIdleGenerations(now clock.Instant, maxIdleCount int) {
 			}
 		}
 	}
+}
+
+// freeGenerationsOfOtherCells reads at most one page, and returns when the next is due. Only members learn of a deletion, so a
+// former member that returned would apply the generation to a new volume with the same ID. It accepts no delayed renewal (C2),
+// and then equals an acceptor that has never been a member.
+func (e *Engine) freeGenerationsOfOtherCells(now clock.Instant) clock.Instant {
+	t := &e.generations
+	if t.unsweptPageCount == 0 {
+		return clock.Never
+	}
+	t.unsweptPageCount--
+	for key, stored := range t.byKey.iteratePage(t.unsweptPageCount) {
+		if !e.voter.getCell(stored.cell).isMember {
+			t.remove(key)
+		}
+	}
+	return now
 }
 
 // mayFreeGeneration reports whether no delayed renewal (R8) or recovery page (G6) can set a lower generation than stored.

@@ -26,6 +26,9 @@ func (e *Engine) adoptCells(next *placement.Map) {
 			stored.cell = rebinding.To
 			stored.Rebind(t.cells[rebinding.To], isKnown[index])
 			t.set(rebinding.Key, stored)
+			if !next.Cells[rebinding.To].HasMember(e.config.ID) {
+				t.unsweptPageCount = len(t.byKey.pages)
+			}
 		}
 	}
 }
