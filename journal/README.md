@@ -142,6 +142,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
   [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
+- **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
@@ -391,11 +392,14 @@ the history of expirations.
   [905](bugs/fixed/bug-905-move-during-upgrade.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
-  [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md)
+  [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
-  [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md)
+  [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md), [980](bugs/fixed/bug-980-deletion-uses-outdated-votes.md)
+- **A former member kept state of a volume:** [982](bugs/fixed/bug-982-former-members-keep-generation.md),
+  [983](bugs/fixed/bug-983-deletion-mark-survives-move.md)
 - **Success or a diagnosis was reported without evidence:** [707](bugs/fixed/bug-707-second-controller-hides-frozen-volumes.md),
   [708](bugs/fixed/bug-708-import-drops-column-or-fails-halfway.md),
   [709](bugs/fixed/bug-709-standby-minimum-token-is-outdated.md), [710](bugs/fixed/bug-710-current-copy-refuses-term.md),
@@ -419,7 +423,7 @@ the history of expirations.
   [830](bugs/fixed/bug-830-path-report-stays-at-retired-acceptor.md),
   [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
-  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
+  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
@@ -434,7 +438,7 @@ the history of expirations.
   [772](bugs/fixed/bug-772-drain-fails-after-deletion.md), [773](bugs/fixed/bug-773-import-blocks-on-pipe.md),
   [774](bugs/fixed/bug-774-long-transfer-name.md), [775](bugs/fixed/bug-775-agent-keeps-old-certificate.md),
   [860](bugs/fixed/bug-860-stopped-restart-leaves-agent-draining.md),
-  [922](bugs/fixed/bug-922-piped-import-writes-beside-symlink.md)
+  [922](bugs/fixed/bug-922-piped-import-writes-beside-symlink.md), [986](bugs/fixed/bug-986-name-with-id-breaks-inventory.md)
 - **An alert was false or missing:** [780](bugs/fixed/bug-780-outage-raises-no-critical-alert.md),
   [781](bugs/fixed/bug-781-maintenance-raises-critical-alert.md),
   [782](bugs/fixed/bug-782-denied-server-raises-firewall-alert.md), [920](bugs/fixed/bug-920-udp-probes-miscount-voters.md),

@@ -18,3 +18,5 @@ chosen, and until then the command cannot tell it from a destroyed host. If it p
 chains, and `status` reports that. No test shows this variant.
 
 **Test.** `TestRecoveryOfPartitionedAcceptorsGivesNoSecondHolder` in the root package, marked as expected to fail.
+- **Without a partition:** The same happens if the recovery's map predates a running pod, and neither that pod nor a server has contacted an
+  acceptor of the recovery. [Bug 981](../fixed/bug-981-recovery-misses-running-servers.md) fixed the case in which one has.

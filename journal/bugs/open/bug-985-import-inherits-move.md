@@ -1,0 +1,13 @@
+# Bug 985: an imported volume inherits the move of a deleted volume with the same name (open)
+
+- **Found by:** an independent tester (a model).
+- **How it shows:** A volume is moved from pod A to pod B, deleted, and imported again with its replicas in A. It freezes when B fails.
+- **Cause:** The import derives the same ID, and the deletion leaves that ID's entry in the forwarding table.
+- **Rejected fixes:**
+  - The deletion removes the entry at once. It revokes no ID, so servers with different maps could get two leases.
+  - The deletion moves the volume back. It would need the signing key, and the pod A, whose retirement is a reason for moves. The move also ends the
+    [mark](../fixed/bug-983-deletion-mark-survives-move.md) that a drain relies on.
+  - The import avoids a forwarded ID, or moves it back. The map does not tell a deleted volume from a live one, so rebuilding a lost inventory from
+    the original list would give live volumes second IDs, or undo their moves.
+- **What a fix needs:** A durable record of the deletion, which means a new format of the map or of the inventory.
+- **Test:** `TestNewVolumeWithIDOfDeletedOneIsInItsHomeCell` marks it.
