@@ -127,7 +127,7 @@ func TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers(t *testing.T) {
 // Bug 981. The server's own acceptors answer it, so it has no other reason to request a map.
 func TestServerReportsItsVersionToUnlistedSeed(t *testing.T) {
 	f := newReplacementFixture(t)
-	expected, seed := f.denyServer("other").Version, f.prepareNewTopology().Acceptors[0]
+	expected, seed := f.denyServer("retired").Version, f.prepareNewTopology().Acceptors[0]
 	f.startDialingAcceptors([]placement.Acceptor{seed}, makePartitionedDial(nil))
 	f.acquire(f.openServer("s1", func(settings *volease.Config) {
 		settings.MapFile, settings.Acceptors = f.copyMapFile(), []string{seed.Address.String()}
