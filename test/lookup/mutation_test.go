@@ -40,6 +40,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 			replace("confirmer", "c.confirm(now, request.receivedAt,", "c.confirm(now, now,")),
 		detectByTrace("R9 time left of a kept question", "TestDelayedConfirmationOfStandbyGivesNoAnswer", "expected unknown",
 			replace("confirmer", "c.confirm(now, request.receivedAt,", "c.confirm(now, request.receivedAt.Add(-DefaultTimeout),")),
+		detectByTrace("N4 own pause", "TestPauseOfReaderDoesNotThrottleIt", timeout, replace("client", "c.channel.ObserveResume(now)", "")),
 		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,
 			disable("waits", "t.config.IsBacklogged(now, server)")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,

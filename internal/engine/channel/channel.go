@@ -84,6 +84,8 @@ type Channel struct {
 	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
 	loadedUntil clock.Instant
+	// resumedAt is the instant of the last ObserveResume.
+	resumedAt clock.Instant
 	// unacknowledged holds, during Advance, the peers whose acknowledgement is due.
 	unacknowledged []*Peer
 }

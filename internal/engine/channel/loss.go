@@ -136,15 +136,21 @@ func (c *Channel) observeRoundTrip(now clock.Instant, roundTrip time.Duration) {
 	c.roundTrip.observe(roundTrip, beginsPeriod)
 }
 
+// ObserveResume tells that this process runs again after a pause. The answers to its earlier requests have waited
+// in its own socket, so they are neither timely nor late (N4).
+func (c *Channel) ObserveResume(now clock.Instant) { c.resumedAt = now }
+
 // observeAnswer takes a round trip sample, and takes much earlier datagrams as lost. An answer that a later one has
 // overtaken tells of a delay that is over.
 func (c *Channel) observeAnswer(now clock.Instant, peer *Peer, received answer, beginsPeriod bool) {
 	if sentAt := now.Add(-received.roundTrip); sentAt > peer.answeredSentAt && sentAt <= now {
 		peer.wasLate = peer.isLate && (peer.wasLate || sentAt >= peer.answeredSentAt.Add(peer.RoundTrip()))
 		peer.answeredSentAt = sentAt
-		peer.roundTrip.observe(received.roundTrip, beginsPeriod)
-		c.observeRoundTrip(now, received.roundTrip)
-		c.limiter.observeAnswer(now, peer, received)
+		if sentAt >= c.resumedAt {
+			peer.roundTrip.observe(received.roundTrip, beginsPeriod)
+			c.observeRoundTrip(now, received.roundTrip)
+			c.limiter.observeAnswer(now, peer, received)
+		}
 		for len(peer.sentPackets) > 0 && sentAt.Sub(peer.sentPackets[0].sentAt) > c.minLossTimeout {
 			c.declareLost(peer, 0)
 		}
