@@ -30,6 +30,7 @@ func TestPauseOfReaderDoesNotThrottleIt(t *testing.T) {
 	c.RunFor(10 * time.Millisecond)
 	vm.Host().Pause(false)
 	delayed.Deliver()
+	delayed.Remove()
 	c.RunFor(time.Second / 2)
 	for _, server := range servers {
 		server.Stop()
