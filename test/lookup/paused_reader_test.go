@@ -10,7 +10,7 @@ import (
 
 // Answers wait in the reader's socket during its pause. Its next requests go to failed holders, and return no credit.
 func TestPauseOfReaderDoesNotThrottleIt(t *testing.T) {
-	const holderCount = 4
+	const holderCount = 6
 	c := newCell(t)
 	c.holdSteadily()
 	vm := c.AddReader("vm")
