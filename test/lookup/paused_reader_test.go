@@ -27,6 +27,7 @@ func TestPauseOfReaderDoesNotThrottleIt(t *testing.T) {
 	}
 	delayed := c.Block(isConfirmation)
 	startLookups()
+	vm.StartLookup(volume, 0)
 	c.RunFor(10 * time.Millisecond)
 	vm.Host().Pause(false)
 	delayed.Deliver()
