@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
@@ -93,4 +94,25 @@ func TestDelayedConfirmationOfStandbyGivesNoAnswer(t *testing.T) {
 	if name := answers.GetLastHolder(); name != "" {
 		t.Errorf("the watch named %q, expected unknown", name)
 	}
+}
+
+func TestReaderWithQueuedRequestsWaitsForPush(t *testing.T) {
+	const queueDelay = 2 * timing.MaxStandbyQueueDelay
+	c := newFailoverCell(t)
+	holder, standby := c.holdSteadily(), c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	vm := c.AddReader("vm")
+	vm.Lookup(volume)
+	c.delayPackets(to(vm), queueDelay, false)
+	for range 10 {
+		vm.Lookup(volume)
+	}
+	c.a.Stop()
+	questions := c.Capture(from(vm), withKind(wire.KindConfirm))
+	answers := vm.WatchForSuccessor(volume, holder.Token())
+	c.RunUntilTrue("b holds", 2*failoverTimeout, standby.IsHeld)
+	if count := len(questions.Packets); count > 0 {
+		t.Errorf("the reader sent %d questions before the grant, expected 0", count)
+	}
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", 2*queueDelay+maxPushDelay)
 }
