@@ -133,8 +133,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
-  [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
-  [375](bugs/open/bug-375-cell-change-delays-handovers.md)
+  [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
@@ -308,6 +307,7 @@ the history of expirations.
   [77](bugs/fixed/bug-77-small-mtu.md), [105](bugs/fixed/bug-105-groups-merge-together.md),
   [107](bugs/fixed/bug-107-concurrent-map-downloads.md), [108](bugs/fixed/bug-108-preemption-after-answers.md),
   [112](bugs/fixed/bug-112-readers-delay-handovers.md), [128](bugs/fixed/bug-128-unknown-base-round-trip.md),
+  [375](bugs/fixed/bug-375-cell-change-delays-handovers.md),
   [130](bugs/fixed/bug-130-peer-questions-starve-cell.md), [171](bugs/fixed/bug-171-probe-budget-after-queue.md),
   [460](bugs/fixed/bug-460-large-owner-stalls-acceptor.md)
 - **The runtime preempted the goroutine that serves a starved loop:** [581](bugs/fixed/bug-581-polling-start-preempted.md)
@@ -390,7 +390,10 @@ the history of expirations.
   [855](bugs/fixed/bug-855-damaged-slot-after-power-loss.md), [857](bugs/fixed/bug-857-zeroed-sector-and-checksum.md),
   [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
-  [905](bugs/fixed/bug-905-move-during-upgrade.md)
+  [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
+  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md)
+- **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
+  [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md)
@@ -415,6 +418,7 @@ the history of expirations.
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
+- **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
 - **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
