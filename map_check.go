@@ -41,7 +41,7 @@ func (s *mapSource) checkVersions(ctx context.Context) {
 func (s *mapSource) queryUnlistedSeeds(ctx context.Context) {
 	for !s.client.keys.Load().IsReadOnly() {
 		if seeds := mapfetch.ListUnlistedSeeds(s.getMap(), *s.seeds.Load(), newRandom()); len(seeds) > 0 {
-			if clusterMap, err := s.fetch(ctx, seeds); err == nil { // A retired seed is no fault.
+			if clusterMap, err := s.fetch(ctx, seeds, 0); err == nil { // A retired seed is no fault.
 				_ = s.adoptMap(ctx, clusterMap) // It logs its error.
 			}
 		}

@@ -84,6 +84,8 @@ type Channel struct {
 	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
 	loadedUntil clock.Instant
+	// resumedAt is the instant of the last ObserveResume.
+	resumedAt clock.Instant
 	// unacknowledged holds, during Advance, the peers whose acknowledgement is due.
 	unacknowledged []*Peer
 }
@@ -250,6 +252,16 @@ func (c *Channel) isExpiring(f *sentPacket) bool {
 
 // IsLoaded reports whether the node has recently taken part in a mass change.
 func (c *Channel) IsLoaded(now clock.Instant) bool { return now < c.loadedUntil }
+
+// IsCongested reports whether a new request would probably wait, for the limiter or in the network.
+func (c *Channel) IsCongested(now clock.Instant) bool {
+	return c.limiter.isReduced() || c.HasBacklog(now)
+}
+
+// IsOverloaded reports whether the node has bulk work for a network that answers late. A longer path alone is no overload.
+func (c *Channel) IsOverloaded(now clock.Instant) bool {
+	return c.IsLoaded(now) && c.limiter.isMostlyLate()
+}
 
 // HasBacklog reports whether a peer waits for the limiter.
 func (c *Channel) HasBacklog(now clock.Instant) bool {

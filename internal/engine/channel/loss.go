@@ -17,9 +17,9 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 	for index, f := range peer.sentPackets {
 		if f.packet == header.Packet && f.reply.add(header) {
 			received.priority = f.priority
-			beginsPeriod = f.priority == PriorityHeartbeat && f.wasIdle
+			beginsPeriod = f.priority == PriorityHeartbeat && f.wasUnloaded
 			if f.priority == PriorityHeartbeat && peer.BaseRoundTrip() == 0 {
-				peer.SetBaseRoundTrip(c.estimateFirstBase(received.roundTrip, f.wasIdle))
+				peer.SetBaseRoundTrip(c.estimateFirstBase(received.roundTrip, f.wasUnloaded))
 			}
 			c.acknowledge(now, peer, index, header.SentAt)
 			break
@@ -28,10 +28,10 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 	c.observeAnswer(now, peer, received, beginsPeriod)
 }
 
-// estimateFirstBase serves a node that may never be idle. Its sample can include its own queue, unlike the
+// estimateFirstBase serves a node that may always be loaded. Its sample can include its own queue, unlike the
 // shortest round trip to any peer.
-func (c *Channel) estimateFirstBase(roundTrip time.Duration, wasIdle bool) time.Duration {
-	if wasIdle {
+func (c *Channel) estimateFirstBase(roundTrip time.Duration, wasUnloaded bool) time.Duration {
+	if wasUnloaded {
 		return roundTrip
 	}
 	return min(roundTrip, c.roundTrip.getBase())
@@ -136,15 +136,21 @@ func (c *Channel) observeRoundTrip(now clock.Instant, roundTrip time.Duration) {
 	c.roundTrip.observe(roundTrip, beginsPeriod)
 }
 
+// ObserveResume tells that this process runs again after a pause. The answers to its earlier requests have waited
+// in its own socket, so they are neither timely nor late (N4).
+func (c *Channel) ObserveResume(now clock.Instant) { c.resumedAt = now }
+
 // observeAnswer takes a round trip sample, and takes much earlier datagrams as lost. An answer that a later one has
 // overtaken tells of a delay that is over.
 func (c *Channel) observeAnswer(now clock.Instant, peer *Peer, received answer, beginsPeriod bool) {
 	if sentAt := now.Add(-received.roundTrip); sentAt > peer.answeredSentAt && sentAt <= now {
 		peer.wasLate = peer.isLate && (peer.wasLate || sentAt >= peer.answeredSentAt.Add(peer.RoundTrip()))
 		peer.answeredSentAt = sentAt
-		peer.roundTrip.observe(received.roundTrip, beginsPeriod)
-		c.observeRoundTrip(now, received.roundTrip)
-		c.limiter.observeAnswer(now, peer, received)
+		if sentAt >= c.resumedAt {
+			peer.roundTrip.observe(received.roundTrip, beginsPeriod)
+			c.observeRoundTrip(now, received.roundTrip)
+			c.limiter.observeAnswer(now, peer, received)
+		}
 		for len(peer.sentPackets) > 0 && sentAt.Sub(peer.sentPackets[0].sentAt) > c.minLossTimeout {
 			c.declareLost(peer, 0)
 		}

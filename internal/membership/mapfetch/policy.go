@@ -22,6 +22,9 @@ const (
 	informedSilentCellInterval = time.Minute
 	// UnlistedSeedInterval separates a server's fetches from the result of ListUnlistedSeeds.
 	UnlistedSeedInterval = time.Minute
+	// MaxSilentCellReachedCount bounds the running acceptors that a search for a silent cell asks: a nearby one and the
+	// early seeds. The cell may only be overloaded, and a connection costs an acceptor as much as dozens of renewals.
+	MaxSilentCellReachedCount = 1 + maxEarlySeedCount
 	// MaxDirectFetchCount bounds the concurrent direct fetches.
 	MaxDirectFetchCount = 16
 )
