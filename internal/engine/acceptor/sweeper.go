@@ -20,6 +20,8 @@ type sweeper struct {
 
 	nextAt    clock.Instant
 	nextShard int
+	// nextIndex is the progress in nextShard.
+	nextIndex uint32
 	// From urgentAt, urgentShardCount shards are swept without pauses.
 	urgentAt         clock.Instant
 	urgentShardCount int
@@ -32,13 +34,13 @@ type sweeper struct {
 // sweepAllAt schedules a pass over all records.
 func (s *sweeper) sweepAllAt(at clock.Instant) {
 	s.urgentAt = at
-	s.urgentShardCount = shardCount
+	s.urgentShardCount = s.countShardsOfPass()
 }
 
 // withdrawWaiters voids the waiters of owner, and expedites the pass that reports that to the holders.
 func (s *sweeper) withdrawWaiters(now clock.Instant, owner *session) {
 	if owner.canWait() && owner.waiterCount > 0 {
-		s.expeditedShardCount = shardCount
+		s.expeditedShardCount = s.countShardsOfPass()
 		s.nextAt = min(s.nextAt, now.Add(timing.ReviewInterval))
 	}
 	owner.isClosing = true
@@ -46,10 +48,10 @@ func (s *sweeper) withdrawWaiters(now clock.Instant, owner *session) {
 
 func (s *sweeper) findNextStep() clock.Instant {
 	switch {
-	case s.promiser.store.table.count == 0:
-		return clock.Never
 	case s.isInStep():
 		return 0
+	case s.promiser.store.table.count == 0:
+		return clock.Never
 	case s.urgentShardCount > 0:
 		return min(s.nextAt, s.urgentAt)
 	default:
@@ -64,26 +66,25 @@ func (s *sweeper) advance(now clock.Instant) clock.Instant {
 	return max(now, s.findNextStep())
 }
 
-func (s *sweeper) isInStep() bool { return s.nextShard%shardsPerSweep != 0 }
+func (s *sweeper) isInStep() bool { return s.nextShard%shardsPerSweep != 0 || s.nextIndex != 0 }
 
-// runStep begins or continues a step. In a large table it sweeps one shard per call.
+// runStep begins or continues a step. It returns after about maxRecordsPerIteration records.
 func (s *sweeper) runStep(now clock.Instant) {
 	p := s.promiser
 	if !s.isInStep() {
 		s.plainCount = 0
 		s.otherCount = 0
 	}
-	for maxCount := s.plainCount + s.otherCount + maxRecordsPerIteration; ; {
-		p.store.table.sweep(s.nextShard, func(stored *slot, id recordID) bool { return s.sweepRecord(now, stored, id) })
-		s.nextShard = (s.nextShard + 1) % shardCount
-		s.expeditedShardCount = max(0, s.expeditedShardCount-1)
-		if now >= s.urgentAt {
-			s.urgentShardCount = max(0, s.urgentShardCount-1)
+	for slotCount := uint32(0); ; {
+		slotCount += min(sweepPageSize, p.store.table.shards[s.nextShard].count-s.nextIndex)
+		s.nextIndex = p.store.table.sweepPage(s.nextShard, s.nextIndex, func(stored *slot, id recordID) bool { return s.sweepRecord(now, stored, id) })
+		if s.nextIndex == 0 {
+			s.finishShard(now)
 		}
 		if !s.isInStep() {
 			break
 		}
-		if s.plainCount+s.otherCount >= maxCount && p.store.table.count > 0 {
+		if slotCount >= maxRecordsPerIteration {
 			return
 		}
 	}
@@ -99,6 +100,17 @@ func (s *sweeper) runStep(now clock.Instant) {
 		s.nextAt = now.Add(quietSweepFactor * timing.SweepInterval)
 	}
 }
+
+func (s *sweeper) finishShard(now clock.Instant) {
+	s.nextShard = (s.nextShard + 1) % shardCount
+	s.expeditedShardCount = max(0, s.expeditedShardCount-1)
+	if now >= s.urgentAt {
+		s.urgentShardCount = max(0, s.urgentShardCount-1)
+	}
+}
+
+// countShardsOfPass includes the shard in progress twice, because some of its records have been passed.
+func (s *sweeper) countShardsOfPass() int { return shardCount + int(min(s.nextIndex, 1)) }
 
 // sweepRecord reports whether to keep the record.
 func (s *sweeper) sweepRecord(now clock.Instant, stored *slot, id recordID) bool {

@@ -2,6 +2,7 @@ package acceptor
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -22,6 +23,43 @@ func listKeysOfFirstShard(t *table, count int) (keys []placement.VolumeKey) {
 		}
 	}
 	return keys
+}
+
+func (t *table) sweep(shardIndex int, keep func(*slot, recordID) bool) {
+	for index := t.sweepPage(shardIndex, 0, keep); index != 0; {
+		index = t.sweepPage(shardIndex, index, keep)
+	}
+}
+
+// The shard is too large for one step, so lookups, insertions and the pages of sweeps all occur during rebuilds.
+func TestLargeShardBehavesAsMapBetweenSteps(t *testing.T) {
+	actual, expected := table{}, map[placement.VolumeKey]bool{}
+	keys, random := listKeysOfFirstShard(&actual, 5*firstRebuildStep), rand.New(rand.NewPCG(1, 2))
+	nextIndex, rebuildingCount := uint32(0), 0
+	for round := range 1500 {
+		for range 200 {
+			key := keys[random.IntN(len(keys))]
+			if stored, _ := actual.find(&key); (stored != nil) != expected[key] {
+				t.Fatalf("round %d: find(%x) = %+v, expected found = %t", round, key, stored, expected[key])
+			} else if stored == nil {
+				actual.insert(slot{key: key, state: 1})
+				expected[key] = true
+			}
+		}
+		nextIndex = actual.sweepPage(0, nextIndex, func(stored *slot, id recordID) bool {
+			isKept := random.IntN(50) > 0 && (round%500 < 400 || id < firstRebuildStep*3/2)
+			if !isKept {
+				delete(expected, stored.key)
+			}
+			return isKept
+		})
+		if actual.shards[0].formerBuckets != nil {
+			rebuildingCount++
+		}
+	}
+	if actual.count != len(expected) || rebuildingCount == 0 {
+		t.Fatalf("count = %d after %d rounds with a rebuild, expected %d after some", actual.count, rebuildingCount, len(expected))
+	}
 }
 
 // The keys are confined to one shard, so that short runs grow, compact and shrink it.

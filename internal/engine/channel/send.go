@@ -115,6 +115,8 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *sentPacket, batch 
 			pending.removeFirst()
 			if batch.Len() > size {
 				f.items = append(f.items, item{sendQueue.index, handle})
+			} else if c.skippedCount++; c.skippedCount >= maxSkippedCount {
+				return false
 			}
 		}
 	}

@@ -111,7 +111,11 @@ func TestLoopsOverClaimsUnlockBetweenBatches(t *testing.T) {
 		"drain":           func(c *largeClient) { c.advanceDrain(t.Context(), map[*claim]bool{}) },
 		"statistics":      func(c *largeClient) { c.getStats() },
 		"list":            func(c *largeClient) { c.listClaims() },
-		"Heartbeat":       func(c *largeClient) { c.sendHeartbeat(1) },
+		"shutdown":        func(c *largeClient) { c.beginShutdown() },
+		"end of an epoch": func(c *largeClient) {
+			c.recordOutcomes([]outcome{{volume: c.claims[0].volume, reason: voleasev1.Reason_REASON_EXPIRED}})
+		},
+		"Heartbeat": func(c *largeClient) { c.sendHeartbeat(1) },
 	} {
 		c := newLargeClient(t)
 		c.observed.unlockCount = 0

@@ -164,12 +164,12 @@ func (t *table) beginShutdown() (ending []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isShuttingDown = true
-	for _, c := range t.byID {
+	for _, c := range iterateMap(t, t.byID) {
 		if c.isSuspended {
 			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
 		}
 	}
-	for _, c := range t.byVolume {
+	for _, c := range iterateMap(t, t.byVolume) {
 		t.stopClaim(c)
 		ending = append(ending, c)
 	}

@@ -98,8 +98,10 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	s.answeredAt = now
 	timeLeft := s.extendDeadline(gracePeriod, gracePeriod/2)
-	s.runningCallCount-- // extendDeadline unlocks the mutex, and s must not time out then.
-	return &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
+	response := &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
+	s.notifyEndedEpochs()
+	s.runningCallCount-- // Both calls unlock the mutex, and s must not time out then.
+	return response
 }
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.

@@ -3,6 +3,7 @@ package agent
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type session struct {
 	// claims holds the claims that have not ended.
 	claims map[*claim]struct{}
 	epoch  uint64
+	// endedEpochs holds the epochs whose claims have yet to be notified.
+	endedEpochs []uint64
 	// deadline is the latest one that was given in epoch.
 	deadline volease.Instant
 	// supportingEpoch is an epoch of the agent's liveness lease whose deadlines support all promises, or 0.
@@ -67,12 +70,24 @@ func (s *session) removeClaim(c *claim) {
 
 // beginEpoch draws a random epoch, so that no other session or agent process can validate a lease of this one.
 func (s *session) beginEpoch() {
-	for c := range s.claims {
-		if c.promise.epoch == s.epoch {
+	if len(s.claims) > 0 {
+		s.endedEpochs = append(s.endedEpochs, s.epoch)
+	}
+	s.epoch, s.deadline = max(rand.Uint64(), 1), 0
+}
+
+// notifyEndedEpochs must follow beginEpoch, once the mutex may be unlocked. It accepts a nil session.
+func (s *session) notifyEndedEpochs() {
+	if s == nil || len(s.endedEpochs) == 0 {
+		return
+	}
+	ended := s.endedEpochs
+	s.endedEpochs = nil
+	for c := range iterateInBatches(s.mutex, maps.All(s.claims)) {
+		if slices.Contains(ended, c.promise.epoch) {
 			c.notifyChange()
 		}
 	}
-	s.epoch, s.deadline = max(rand.Uint64(), 1), 0
 }
 
 // coversClaim reports whether a new deadline of s could make the client use c.

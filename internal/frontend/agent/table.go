@@ -353,6 +353,7 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	if replacement := t.byID[c.id]; replacement != nil {
 		t.resumeClaim(replacement)
 	}
+	c.session.notifyEndedEpochs()
 }
 
 // Stats is a snapshot of an agent's claims.

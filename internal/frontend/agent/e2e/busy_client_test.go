@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +55,7 @@ func BenchmarkSessionBesideBusyClient(b *testing.B) {
 				time.Sleep(settlingTime)
 				ctx, cancel := context.WithTimeout(b.Context(), duration)
 				var callers sync.WaitGroup
+				var callCount atomic.Int64
 				clients := make([]voleasev1.AgentServiceClient, 64)
 				for index := range clients {
 					clients[index] = newGRPCClient(a.socket)
@@ -62,6 +64,7 @@ func BenchmarkSessionBesideBusyClient(b *testing.B) {
 					callers.Go(func() {
 						for ctx.Err() == nil {
 							load.call(ctx, clients[index%len(clients)], index)
+							callCount.Add(1)
 						}
 					})
 				}
@@ -73,6 +76,7 @@ func BenchmarkSessionBesideBusyClient(b *testing.B) {
 					lossError = fmt.Errorf("%d leases have ended, expected 0", count)
 				}
 				testenv.ExpectIntermittentFailure(b, 536, lossError)
+				b.ReportMetric(float64(callCount.Load())/duration.Seconds(), "calls/s")
 				b.ReportMetric(float64(healthy.countRecords(hasEnded)), "ended-leases")
 				b.ReportMetric(float64(healthy.countRecords(func(record *leaseRecord) bool { return record.resumedAt.Load() != 0 })), "interrupted-leases")
 				b.ReportMetric(float64(strings.Count(a.GetOutput(), "session timeout")), "session-timeouts")
