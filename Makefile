@@ -6,7 +6,7 @@ TEST_FLAGS ?=
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # Tests with real deadlines never run beside a simulation, a search or a build: each test target first builds, then runs
 # the CPU-bound packages, and then the others, one per 4 CPUs.
-CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture failover lookup moves protocol) \
+CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture failover lookup moves protocol steps) \
 	$(addprefix ./internal/engine/,acceptor channel handover liveness monitor paxoslease proposer wire) \
 	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation) \
 	./examples/replicated-volume/internal/datafile

@@ -48,11 +48,14 @@ type endpoint struct {
 	handler http.Handler
 	limiter *connectionLimiter
 	peers   sync.Map // From net.Conn to *peer.
+	// The calls that concern leases do not wait behind the others.
+	leaseCalls, otherCalls admissionQueue
 }
 
 // newServer returns the server of one listener. Its requests end with requestContext.
 func (a *Agent) newServer(requestContext context.Context, handler http.Handler, connectionLimit int) *http.Server {
 	e := &endpoint{table: a.table, handler: handler, limiter: newConnectionLimiter(connectionLimit, a.config.Logger)}
+	e.leaseCalls, e.otherCalls = newAdmissionQueue(), newAdmissionQueue()
 	server := &http.Server{
 		Handler:           e,
 		Protocols:         &http.Protocols{},
@@ -104,7 +107,15 @@ func (e *endpoint) recordState(socket net.Conn, state http.ConnState) {
 func (e *endpoint) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	usage := getPeer(request.Context()).usage
 	procedure := request.URL.Path
-	e.limiter.beginRequest(usage, procedure == voleasev1.AgentServiceAcquireProcedure || slices.Contains(leaseIDProcedures, procedure))
+	concernsLeases := procedure == voleasev1.AgentServiceAcquireProcedure || slices.Contains(leaseIDProcedures, procedure)
+	e.limiter.beginRequest(usage, concernsLeases)
 	defer e.limiter.endRequest(usage)
+	queue := e.otherCalls
+	if concernsLeases {
+		queue = e.leaseCalls
+	}
+	if procedure != voleasev1.AgentServiceHeartbeatProcedure && queue.waitForTurn() > maxSessionSweepDelay {
+		e.table.isOverloaded.Store(true)
+	}
 	e.handler.ServeHTTP(response, request)
 }

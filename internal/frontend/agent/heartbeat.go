@@ -106,7 +106,7 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
 //
-// The timeouts begin anew after a lapse or a late sweep. Both mean a stall or an overload, which can have held up
+// The timeouts begin anew after a lapse, a late sweep or a late admission. Each means a stall or an overload, which can have held up
 // the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
 func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	t.mutex.Lock()
@@ -114,7 +114,7 @@ func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	liveness, _ := t.liveness.Liveness()
 	hasLapsed := liveness.Epoch != t.sessionSweep.livenessEpoch || liveness.Deadline <= t.liveness.Now()
-	if hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
+	if t.isOverloaded.Swap(false) || hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
 		t.sessionSweep.stalledAt = now
 	}
 	delay = gracePeriod

@@ -92,7 +92,6 @@ func (a *Agent) buildService(quota requestQuota, maxRequestBytes int) (path stri
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		quota.limitDecompression(),
-		connect.WithInterceptors(newAdmissionInterceptor()),
 		// Compressing a response takes longer than sending it over a local socket.
 		connect.WithCompressMinBytes(maxMessageBytes),
 	)

@@ -3,6 +3,7 @@ package agent
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
@@ -45,6 +46,8 @@ type table struct {
 	sessionTimeout sessionTimeout
 	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
 	sweepRequests chan struct{}
+	// isOverloaded tells the next sweep of the sessions that a call has waited long for its admission.
+	isOverloaded atomic.Bool
 
 	// mutex is what every Heartbeat waits for, so loops over claims use iterateSlice or iterateMap.
 	mutex sync.Locker
