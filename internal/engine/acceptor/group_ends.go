@@ -11,7 +11,7 @@ import (
 
 // maxRecordsPerIteration bounds the records that one kind of background work handles between two calls of Advance,
 // to a few milliseconds. The renewals of other servers are handled in between (P7).
-const maxRecordsPerIteration = 2048
+const maxRecordsPerIteration = 1024
 
 // scheduleRelease makes endDueGroups release all records of g with flags, ahead of the groups that expire later.
 func (t *groupTable) scheduleRelease(now clock.Instant, g *group, flags wire.Flags) {

@@ -7,7 +7,7 @@ import (
 )
 
 // maxVolumesPerIteration bounds the volumes that one step of a pass or of an adoption reads, to a few milliseconds (P7).
-const maxVolumesPerIteration = 2048
+const maxVolumesPerIteration = 1024
 
 // passQueue holds the changes that concern every volume, and that some have yet to get.
 type passQueue struct {

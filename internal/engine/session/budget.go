@@ -8,7 +8,7 @@ import (
 
 // maxBallotsPerIteration bounds the ballots that the Renewer reads between two calls of Advance, to a few milliseconds. A
 // group that has been begun is finished. Beacons and the renewals of other groups leave in between (P7).
-const maxBallotsPerIteration = 2048
+const maxBallotsPerIteration = 1024
 
 // groupWork is work on each ballot of a group.
 type groupWork struct {
