@@ -8,16 +8,18 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (
-	// leaseCount is the limit of an agent.
-	leaseCount = 200_000
+	// agentLeaseLimit and agentWatchLimit are the limits of an agent.
+	agentLeaseLimit, agentWatchLimit = 200_000, 500_000
 	// claimBatchSize is the number of tasks in one iteration of a transport.Loop.
 	claimBatchSize = 1024
 	leaseDuration  = placement.DefaultLeaseDuration
@@ -26,10 +28,11 @@ const (
 // cluster is one cell of three acceptors, and servers that claim leaseCount volumes in it.
 type cluster struct {
 	*testbed.Testbed
-	t         *testing.T
-	meter     *meter
-	acceptors []*meteredNode
-	servers   []*server
+	t          testing.TB
+	meter      *meter
+	leaseCount int
+	acceptors  []*meteredNode
+	servers    []*server
 }
 
 type server struct {
@@ -40,9 +43,9 @@ type server struct {
 	isHung bool
 }
 
-func newCluster(t *testing.T, m *meter) *cluster {
+func newCluster(t testing.TB, m *meter, leaseCount int) *cluster {
 	t.Helper()
-	c := &cluster{Testbed: testbed.New(t, 3, placement.Timing{}), t: t, meter: m}
+	c := &cluster{Testbed: testbed.New(t, 3, placement.Timing{}), t: t, meter: m, leaseCount: leaseCount}
 	for _, a := range c.Acceptors {
 		c.acceptors = append(c.acceptors, m.attachNode("acceptor", a.Node, a.Engine))
 	}
@@ -70,10 +73,26 @@ func (c *cluster) addServer(name string) *server {
 // claimVolumes gives the claims generations, which makes them the most expensive kind.
 func (c *cluster) claimVolumes(s *server) {
 	s.claims = nil
-	for index := range leaseCount {
+	for index := range c.leaseCount {
 		s.claims = append(s.claims, s.Acquire(testbed.MakeVolume(index), func(claim *proposer.Claim) {
 			claim.Replica = &proposer.Replica{Candidate: paxoslease.Candidate{Generation: paxoslease.Generation{IsSet: true}, IsSoleCopy: true}}
 		}))
+		if index%claimBatchSize == 0 {
+			c.RunFor(time.Millisecond)
+		}
+	}
+}
+
+// ignoredAnswers is a lookup.Listener.
+type ignoredAnswers struct{}
+
+func (ignoredAnswers) OnAnswer(clock.Instant, lookup.Answer) {}
+
+func (c *cluster) watchVolumes(s *server, watchCount int) {
+	for index := range watchCount {
+		s.Submit(func(now clock.Instant) {
+			s.Engine.Watch(now, &lookup.Watch{Volume: testbed.MakeVolume(index), Listener: ignoredAnswers{}})
+		})
 		if index%claimBatchSize == 0 {
 			c.RunFor(time.Millisecond)
 		}
@@ -132,11 +151,12 @@ func rebindVolumes(next *placement.Map) {
 }
 
 func TestStepsOfFullServersAndTheirCellAreShort(t *testing.T) {
-	checkStepTimes(t, func(m *meter) {
-		c := newCluster(t, m)
+	err := checkStepTimes(t, func(m *meter) {
+		c := newCluster(t, m, agentLeaseLimit)
 		first, second := c.addServer("first"), c.addServer("second")
 		c.runPhase("acquisition", 5*time.Second, first, func() { c.claimVolumes(first) })
 		c.runPhase("registration of standbys", 5*time.Second, first, func() { c.claimVolumes(second) })
+		c.runPhase("start of watches", leaseDuration, first, func() { c.watchVolumes(c.addServer("watcher"), agentLeaseLimit/2) })
 		c.runPhase("rebinding", 5*time.Second, first, func() { c.changeMap(rebindVolumes) })
 		c.runPhase("failure of a member", 5*time.Second, first, c.Acceptors[0].Stop)
 		c.runPhase("restart of a member", 2*leaseDuration, first, func() {
@@ -161,8 +181,24 @@ func TestStepsOfFullServersAndTheirCellAreShort(t *testing.T) {
 		c.runPhase("close of the standby", 3*time.Second, second, func() { first.metered.submitTask("BeginClose", first.Engine.BeginClose) })
 		c.runPhase("hung application", leaseDuration+time.Second, nil, func() { second.isHung = true })
 		c.runPhase("idle records", time.Minute, nil, func() {
-			first.Stop()
-			second.Stop()
+			for _, s := range c.servers {
+				s.Stop()
+			}
 		})
 	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// BenchmarkStepsAtWatchLimit takes too long for CI.
+func BenchmarkStepsAtWatchLimit(b *testing.B) {
+	for b.Loop() {
+		testenv.ExpectFailure(b, 950, checkStepTimes(b, func(m *meter) {
+			c := newCluster(b, m, agentWatchLimit)
+			holder := c.addServer("holder")
+			c.runPhase("acquisition", 5*time.Second, holder, func() { c.claimVolumes(holder) })
+			c.runPhase("start of watches", 2*leaseDuration, holder, func() { c.watchVolumes(c.addServer("watcher"), agentWatchLimit) })
+		}))
+	}
 }

@@ -1,6 +1,8 @@
 package steps
 
 import (
+	"errors"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -80,9 +82,9 @@ func (n *meteredNode) submitTask(method string, task func(now clock.Instant)) {
 	n.node.Submit(func(now clock.Instant) { n.meter.measureCall(n.name, method, func() { task(now) }) })
 }
 
-// checkStepTimes fails for each step of run that exceeds maxStepTime. An interrupt or a hypervisor can prolong any
+// checkStepTimes returns an error for each step of run that exceeds maxStepTime. An interrupt or a hypervisor can prolong any
 // call, so a step counts with its least time in up to three identical runs.
-func checkStepTimes(t *testing.T, run func(*meter)) {
+func checkStepTimes(t testing.TB, run func(*meter)) (err error) {
 	t.Helper()
 	if !testenv.JudgesTiming {
 		t.Skip("the race detector multiplies CPU times")
@@ -101,7 +103,7 @@ func checkStepTimes(t *testing.T, run func(*meter)) {
 			t.Logf("%s: longest %s of %s: %v", kind.phase, kind.method, kind.node, elapsed)
 		}
 	}
-	for runCount := 1; runCount < 1 && len(first.longSteps) > 0 && !t.Failed(); runCount++ {
+	for runCount := 1; runCount < 3 && len(first.longSteps) > 0 && !t.Failed(); runCount++ {
 		repeated := measureRun()
 		if repeated.callCount != first.callCount {
 			t.Fatalf("runs have %d and %d calls, expected identical ones", first.callCount, repeated.callCount)
@@ -113,6 +115,7 @@ func checkStepTimes(t *testing.T, run func(*meter)) {
 		}
 	}
 	for long, elapsed := range first.longSteps {
-		t.Errorf("%s: one %s of %s takes %v of CPU time, expected at most %v", long.phase, long.method, long.node, elapsed, maxStepTime)
+		err = errors.Join(err, fmt.Errorf("%s: one %s of %s takes %v of CPU time, expected at most %v", long.phase, long.method, long.node, elapsed, maxStepTime))
 	}
+	return err
 }

@@ -54,10 +54,10 @@ func (r *registry) completeHeartbeat(now clock.Instant, request, heartbeat *wire
 		if !registered.term.IsValid(now) || registered.term.Expiry().Sub(now) < request.Duration {
 			short = append(short, registered)
 		}
-	}
-	if len(short) > wire.MaxInvalidations {
-		heartbeat.Flags = wire.FlagAbsent
-		return
+		if len(short) > wire.MaxInvalidations {
+			heartbeat.Flags = wire.FlagAbsent
+			return
+		}
 	}
 	for _, registered := range short {
 		r.invalidate(registered)

@@ -13,6 +13,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
+// maxWatchesPerStep bounds the watches that one step of a scan handles, to a few milliseconds (P7).
+const maxWatchesPerStep = 2048
+
 // standingWaits keeps every confirmed watch registered at two members of its cell, which push the volume's next
 // acceptance. A holder that has failed cannot tell its watchers anything.
 type standingWaits struct {
@@ -24,6 +27,9 @@ type standingWaits struct {
 	pending    []uint32
 	registerAt clock.Instant
 	renewAt    clock.Instant
+	// scans holds the functions that have yet to visit some watch. nextHandle is the progress of the first.
+	scans      []func(clock.Instant, *watchedVolume)
+	nextHandle int
 	// probeUntil is when the latest registration is given up at an unresponsive member. If that has failed, it announces
 	// its next start. If this client is cut off for so long, it confirms its watches again.
 	probeUntil clock.Instant
@@ -70,12 +76,31 @@ func selectAll(*channel.Peer) bool { return true }
 func (w *standingWaits) moveToNewMembers(now clock.Instant, previousMap *placement.Map) {
 	previous := w.members
 	w.members = map[placement.CellID][]*channel.Peer{}
-	for v := range w.watches.volumes.All {
+	w.beginScan(now, func(now clock.Instant, v *watchedVolume) {
 		if v.holder != nil {
 			w.register(now, v, func(member *channel.Peer) bool {
 				return !slices.Contains(previous[previousMap.FindCell(v.ref)], member)
 			})
 		}
+	})
+}
+
+// beginScan calls visit for each watched volume, in steps.
+func (w *standingWaits) beginScan(now clock.Instant, visit func(clock.Instant, *watchedVolume)) {
+	if w.scans = append(w.scans, visit); len(w.scans) == 1 {
+		w.continueScan(now)
+	}
+}
+
+func (w *standingWaits) continueScan(now clock.Instant) {
+	volumes := &w.watches.volumes
+	for end := min(w.nextHandle+maxWatchesPerStep, volumes.CountHandles()); w.nextHandle < end; w.nextHandle++ {
+		if v := volumes.FindByHandle(uint32(w.nextHandle)); v != nil {
+			w.scans[0](now, v)
+		}
+	}
+	if w.nextHandle == volumes.CountHandles() {
+		w.scans, w.nextHandle = slices.Delete(w.scans, 0, 1), 0
 	}
 }
 
@@ -94,19 +119,23 @@ func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer
 func (w *standingWaits) advance(now clock.Instant) clock.Instant {
 	if now >= w.renewAt {
 		w.renewAt = now.Add(timing.WaitRenewInterval)
-		for v := range w.watches.volumes.All {
-			w.add(now, v)
+		w.beginScan(now, w.add)
+	} else if len(w.scans) > 0 {
+		w.continueScan(now)
+	}
+	if now >= w.registerAt {
+		count := min(len(w.pending), maxWatchesPerStep)
+		for _, handle := range w.pending[:count] {
+			if v := w.watches.volumes.FindByHandle(handle); v != nil {
+				w.register(now, v, selectAll)
+			}
+		}
+		if w.pending = w.pending[count:]; len(w.pending) == 0 {
+			w.pending, w.registerAt = nil, clock.Never
 		}
 	}
-	if now < w.registerAt {
-		return w.registerAt
+	if len(w.scans) > 0 {
+		return now
 	}
-	for _, handle := range w.pending {
-		if v := w.watches.volumes.FindByHandle(handle); v != nil {
-			w.register(now, v, selectAll)
-		}
-	}
-	w.pending = nil
-	w.registerAt = clock.Never
-	return clock.Never
+	return w.registerAt
 }

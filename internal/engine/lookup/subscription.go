@@ -26,6 +26,16 @@ type subscription struct {
 	// isOverdue is set from a timeout until the next report.
 	isOverdue bool
 	terms     []relayedTerm
+	// report is nil unless the last one has yet to reach some terms.
+	report *reportProgress
+}
+
+// reportProgress is a report that is applied in steps, each of which is like a late report. A term that moves below
+// nextIndex meanwhile misses it, and is then queried.
+type reportProgress struct {
+	absent    wire.SlotSet
+	answer    Answer
+	nextIndex int
 }
 
 // relayedTerm has all that a report needs, because its volume has left the CPU's cache since the last one.
@@ -169,9 +179,11 @@ func (set *subscriptionSet) restoreWaits(now clock.Instant, s *subscription, inv
 	hasStarted := func(member *channel.Peer) bool {
 		return invalidated[wire.Invalidation{Slot: wire.StartSlot, Hash: wire.NewStartInvalidation(member.Node).Hash}]
 	}
-	for index := range s.terms {
-		set.watches.waits.register(now, s.terms[index].volume, hasStarted)
-	}
+	set.watches.waits.beginScan(now, func(now clock.Instant, v *watchedVolume) {
+		if v.subscription == s {
+			set.watches.waits.register(now, v, hasStarted)
+		}
+	})
 }
 
 // handleReport confirms the terms whose holders answered in a round that began after askedAt.
@@ -187,13 +199,19 @@ func (set *subscriptionSet) handleReport(now clock.Instant, report *wire.Entry, 
 	default:
 		s.reportedRound = report.Relay.Round
 		s.isOverdue = false
-		set.applyReport(now, s, report.Data, answer)
+		s.report = &reportProgress{absent: slices.Clone(report.Data), answer: answer}
+		set.applyReport(now, s)
 	}
 }
 
-func (set *subscriptionSet) applyReport(now clock.Instant, s *subscription, absent wire.SlotSet, answer Answer) {
+func (set *subscriptionSet) applyReport(now clock.Instant, s *subscription) {
 	var unconfirmed []*watchedVolume
-	for index := range s.terms {
+	absent, answer, start := s.report.absent, s.report.answer, s.report.nextIndex
+	end := min(start+maxWatchesPerStep, len(s.terms))
+	if s.report.nextIndex = end; end == len(s.terms) {
+		s.report = nil
+	}
+	for index := start; index < end; index++ {
 		switch term := &s.terms[index]; {
 		case answer.AskedAt <= term.confirmedAt:
 			// The heartbeat may precede the term's registration.
@@ -243,7 +261,11 @@ func (set *subscriptionSet) advance(now clock.Instant) clock.Instant {
 	set.subscriptions = slices.DeleteFunc(set.subscriptions, func(s *subscription) bool { return len(s.terms) == 0 })
 	set.overdueAt = clock.Never
 	for _, s := range set.subscriptions {
-		set.overdueAt = min(set.overdueAt, set.queryOverdueTerms(now, s))
+		if s.report != nil && now < s.report.answer.ValidUntil {
+			set.applyReport(now, s)
+		} else {
+			s.report, set.overdueAt = nil, min(set.overdueAt, set.queryOverdueTerms(now, s))
+		}
 	}
 	return set.overdueAt
 }
@@ -256,7 +278,7 @@ func (set *subscriptionSet) queryOverdueTerms(now clock.Instant, s *subscription
 	for index := range s.terms {
 		switch term := &s.terms[index]; {
 		case term.isQueried:
-		case now.Sub(term.answeredAt) >= timeout:
+		case now.Sub(term.answeredAt) >= timeout && len(overdue) < maxWatchesPerStep:
 			overdue = append(overdue, term.markQueried())
 		default:
 			oldest = min(oldest, term.answeredAt)
@@ -265,7 +287,7 @@ func (set *subscriptionSet) queryOverdueTerms(now clock.Instant, s *subscription
 	for _, v := range sortByKey(overdue) {
 		set.watches.beginQuery(now, v)
 	}
-	if len(overdue) > 0 {
+	if len(overdue) > 0 && now < oldest.Add(timeout) { // Otherwise a further step follows.
 		s.isOverdue = true
 		set.counters.RelayFailures++
 	}
