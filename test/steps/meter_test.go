@@ -3,6 +3,7 @@ package steps
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -82,6 +83,16 @@ func (n *meteredNode) submitTask(method string, task func(now clock.Instant)) {
 	n.node.Submit(func(now clock.Instant) { n.meter.measureCall(n.name, method, func() { task(now) }) })
 }
 
+// touchHeap makes the pages resident that the runs will use. Under a busy hypervisor, the time of a page fault varies tenfold.
+func touchHeap() {
+	heap := make([]byte, 1536<<20)
+	for index := 0; index < len(heap); index += os.Getpagesize() {
+		heap[index] = 1
+	}
+	runtime.KeepAlive(heap)
+	runtime.GC()
+}
+
 // checkStepTimes returns an error for each step of run that exceeds maxStepTime. An interrupt or a hypervisor can prolong any
 // call, so a step counts with its least time in up to three identical runs.
 func checkStepTimes(t testing.TB, run func(*meter)) (err error) {
@@ -92,6 +103,7 @@ func checkStepTimes(t testing.TB, run func(*meter)) (err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	touchHeap()
 	measureRun := func() *meter {
 		m := &meter{longSteps: map[step]time.Duration{}, longestTimes: map[step]time.Duration{}}
 		run(m)

@@ -41,8 +41,8 @@ const (
 	fullItemCount = 64
 	// bulkItemCount is the number of handles in a datagram that shows a mass change.
 	bulkItemCount = fullItemCount / 4
-	// maxSkippedCount bounds the handles without entries that one Advance discards, to about a millisecond.
-	maxSkippedCount = 8192
+	// maxEncodedCount bounds the handles that one Advance sends or discards, to a few milliseconds.
+	maxEncodedCount = 4096
 	// These bound the entries of a probe (N5, N7) and of a request that is repeated early, in bytes.
 	maxProbeSize    = 256
 	maxRepeatedSize = 512
@@ -81,7 +81,7 @@ type Channel struct {
 	minLossTimeout  time.Duration
 	timers          timer.Heap[*Peer]
 	sentCount       uint64
-	skippedCount    int
+	encodedCount    int
 	idleSentPackets []*sentPacket
 	// backgroundSentAt is the time of the last lookup datagram of PriorityLow or lower.
 	backgroundSentAt clock.Instant
@@ -266,21 +266,21 @@ func (c *Channel) HasBacklog(now clock.Instant) bool {
 
 // Advance handles timeouts, sends what the limiter admits, and returns when it must be called again.
 func (c *Channel) Advance(now clock.Instant) clock.Instant {
-	c.skippedCount = 0
+	c.encodedCount = 0
 	c.timers.RunDue(now, c.handleTimer)
 	for index := range probeQueue {
-		for now >= c.findSendTime(now, index) && c.skippedCount < maxSkippedCount {
+		for now >= c.findSendTime(now, index) && c.encodedCount < maxEncodedCount {
 			c.sendRequest(now, c.dequeue(index), index/2)
 		}
 	}
 	for _, index := range [...]Priority{callProbeQueue, probeQueue} {
-		for now >= c.findSendTime(now, index) && c.skippedCount < maxSkippedCount {
+		for now >= c.findSendTime(now, index) && c.encodedCount < maxEncodedCount {
 			c.sendProbe(now, c.dequeue(index))
 		}
 	}
 	next := c.limiter.advance(now)
 	c.sendAcks(now)
-	if c.skippedCount >= maxSkippedCount {
+	if c.encodedCount >= maxEncodedCount {
 		return now
 	}
 	next = min(next, c.timers.FindNext())

@@ -113,9 +113,10 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *sentPacket, batch 
 				return false
 			}
 			pending.removeFirst()
+			c.encodedCount++
 			if batch.Len() > size {
 				f.items = append(f.items, item{sendQueue.index, handle})
-			} else if c.skippedCount++; c.skippedCount >= maxSkippedCount {
+			} else if c.encodedCount >= maxEncodedCount {
 				return false
 			}
 		}

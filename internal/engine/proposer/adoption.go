@@ -43,15 +43,15 @@ func (a *adoption) isPending() bool { return a.successors != nil || len(a.laterM
 func (p *Proposer) beginAdoption(now clock.Instant, clusterMap *placement.Map) {
 	p.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	p.failover.tracker.SetMap(now, clusterMap)
-	a := &p.adoption
-	a.rebindings, a.successors, a.nextHandle = placement.ListRebindings(p.sessions.Map(), clusterMap), map[*cell]*cell{}, 0
+	a, previous := &p.adoption, p.sessions.Map()
+	a.successors, a.nextHandle = map[*cell]*cell{}, p.volumes.CountHandles()
 	for _, changed := range p.sessions.SetMap(now, clusterMap) {
 		outdated := p.cells[changed.ID]
 		p.cells[changed.ID] = &cell{changed, outdated.cellQueues}
 		a.successors[outdated] = p.cells[changed.ID]
 	}
-	if len(a.successors) == 0 {
-		a.nextHandle = p.volumes.CountHandles()
+	if len(a.successors) > 0 { // V2: a cell that loses a volume changes.
+		a.rebindings, a.nextHandle = placement.ListRebindings(previous, clusterMap), 0
 	}
 }
 

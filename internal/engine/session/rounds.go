@@ -92,7 +92,7 @@ func (r *Renewer) renewGroups(now clock.Instant, sendQueue *channel.SendQueue, i
 	due, _ := r.earlyRenewals.PopDue(now)
 	// An initial group with undecided attempts waits for its own early renewal, because its terms would have to move.
 	isDue := func(g *Group) bool {
-		return g.termCount > 0 && g.postponed.roundQueue == nil && (g == due || (isSelected(g) && !g.hasAttempt()))
+		return g.termCount > 0 && g.postponed.roundQueue == nil && !g.isOverdue(now) && (g == due || (isSelected(g) && !g.hasAttempt()))
 	}
 	for g := range r.groups.All {
 		switch {
@@ -219,6 +219,10 @@ func (r *Renewer) schedule(now clock.Instant, g *Group) {
 		g.earliestDeadline = clock.Never
 		r.earlyRenewals.Stop(&g.earlyRenewalTimer)
 		r.expiries.Stop(&g.expiryTimer)
+		return
+	}
+	if g.isOverdue(now) { // ExpireDue schedules it again.
+		r.earlyRenewals.Stop(&g.earlyRenewalTimer)
 		return
 	}
 	if g.round.startDeadline != 0 {
