@@ -36,6 +36,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Narrow links](decisions/narrow-links.md)
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
 - [Wake-ups of an idle server](decisions/idle-wake-ups.md)
+- [No step of an event loop grows with the data](decisions/bounded-steps.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
 
 ### Fast failover
@@ -132,6 +133,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md),
   [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
+- **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
   [375](bugs/open/bug-375-cell-change-delays-handovers.md)

@@ -6,7 +6,7 @@
 - **Cause:** `Engine.adoptCells` rebinds all generations and waiters in one iteration, on all members at once. That takes 200 to 284 ms of CPU
   time, in which no monitor answers a beacon. Meanwhile `Proposer.rebindVolumes` has taken every term out of its group, so one lapse ends them
   all (`Ballot.findLossTime`).
-- **Fix:** Both sides work in steps. A rebound term moves to its new group with its former support, like any term that moves, and keeps
+- **Fix:** Both sides work in [steps](../../decisions/bounded-steps.md). A rebound term moves to its new group with its former support, like any term that moves, and keeps
   that through the next configuration. With the fix of bug 543 it completes that move while it is suspended.
 - **Test:** `TestTermSurvivesStallOfLargeRebinding` and `TestLargeMoveKeepsTermsAndGenerations`.
 - **Cost:** An acceptor neither sweeps nor serves recovery pages while it rebinds.

@@ -9,4 +9,4 @@
   - A drain is not complete if a claim has finished during its scan.
 - **Test:** `TestLoopsOverClaimsUnlockBetweenBatches`, `TestFailedClientGetsNoDeadlineBetweenBatches`, `TestSessionScanSeesPromiseBetweenBatches` and `TestDrainSeesClaimThatFinishesBetweenBatches`.
 - **Cost:** With a client that polled `ListLeases`, the 100,000 leases of an exited process were gone after 0.5 to 0.7 s instead of 0.15 to 0.2 s. Acquiring them took 2.0 to 4.4 s instead of 1.7 to 4.0 s (six times each, on 3 cores).
-- **Limit:** These stay in one critical section: the shutdown, the flag that a new epoch sets in each claim of its session, and the loops of `Transfer`, `UpdateReplica`, `PublishGeneration` and `AnswerPeerQuestion`, which have at most 20,000 elements and release nothing. [Bug 536](../open/bug-536-saturated-agent-lapses.md) has another cause.
+- **Limit:** These stay in one critical section: the loops of `Transfer`, `UpdateReplica`, `PublishGeneration` and `AnswerPeerQuestion`, which have at most 20,000 elements and release nothing. [Bug 536](../open/bug-536-saturated-agent-lapses.md) has another cause.
