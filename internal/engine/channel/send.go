@@ -114,8 +114,11 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *sentPacket, batch 
 				return false
 			}
 			pending.removeFirst()
+			c.encodedCount++
 			if batch.Len() > size {
 				f.items = append(f.items, item{sendQueue.index, handle})
+			} else if c.encodedCount >= maxEncodedCount {
+				return false
 			}
 		}
 	}

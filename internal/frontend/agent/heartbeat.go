@@ -98,13 +98,15 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	s.answeredAt = now
 	timeLeft := s.extendDeadline(gracePeriod, gracePeriod/2)
-	s.runningCallCount-- // extendDeadline unlocks the mutex, and s must not time out then.
-	return &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
+	response := &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
+	s.notifyEndedEpochs()
+	s.runningCallCount-- // Both calls unlock the mutex, and s must not time out then.
+	return response
 }
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
 //
-// The timeouts begin anew after a lapse or a late sweep. Both mean a stall or an overload, which can have held up
+// The timeouts begin anew after a lapse, a late sweep or a late admission. Each means a stall or an overload, which can have held up
 // the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
 func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	t.mutex.Lock()
@@ -112,7 +114,7 @@ func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	liveness, _ := t.liveness.Liveness()
 	hasLapsed := liveness.Epoch != t.sessionSweep.livenessEpoch || liveness.Deadline <= t.liveness.Now()
-	if hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
+	if t.isOverloaded.Swap(false) || hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
 		t.sessionSweep.stalledAt = now
 	}
 	delay = gracePeriod
