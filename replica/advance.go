@@ -149,11 +149,12 @@ func (t *Term) WaitForPeers(ctx context.Context) error {
 	}
 }
 
-// confirmCompleteSet tests each session, because the primary would notice the loss of a copy only at its next call.
+// confirmCompleteSet tests each session, because the primary would notice the loss of a copy only at its next call. The
+// copies have the complete set by then, which Copy.pruneServers requires.
 func (t *Term) confirmCompleteSet() bool {
 	peers := t.owner.getPeers()
 	tested := t.listCurrentMirrors(peers)
-	if len(tested) < len(peers) {
+	if len(tested) < len(peers) || !t.hasCompleteSet(peers) {
 		return false
 	}
 	t.sendUpdate(tested, update{}, func(*mirrorState, error) {})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -240,8 +241,16 @@ func TestSecondaryForgetsRemovedPeerOnceItIsNoMember(t *testing.T) {
 	term.waitForPeers()
 	requireEqual(t, "the servers of b while c is a member", fmt.Sprint(b.getState().Servers), "[c a d]")
 
-	setMembers(a, b)
+	var testedMemberCount atomic.Int32
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodUpdate && r.Update.isSessionTest() {
+			testedMemberCount.Store(int32(len(b.getState().Members)))
+		}
+		return handle()
+	})
+	setMembers(b, a)
 	term.waitForPeers()
+	requireEqual(t, "the number of members at the last test of the session", testedMemberCount.Load(), 2)
 	c.stopProcess()
 	v.waitUntil("b has one server", func() bool { return len(b.getState().Servers) == 1 })
 	requireError(t, b.getCopy().host.resynchronizationSlots.Acquire(t.Context(), DefaultMaxResynchronizations), nil)

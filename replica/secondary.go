@@ -137,16 +137,12 @@ func (c *Copy) pruneServers(ctx context.Context) error {
 	if len(stored.Servers) <= len(peers) || len(stored.Members) != 1+len(peers) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.host.config.PeerTimeout/promptAnswersPerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.host.config.PeerTimeout/2)
 	defer cancel()
-	reports, _ := c.collectReports(ctx, peers, 0)
 	answeredIDs := []CopyID{c.ID()}
-	for range peers {
-		select {
-		case r := <-reports:
+	for _, server := range peers {
+		if r, err := c.getReport(ctx, server, 0); err == nil { // After an error, the next test of the session repeats it.
 			answeredIDs = append(answeredIDs, r.ID)
-		case <-ctx.Done():
-			return nil // The next test of the session repeats it.
 		}
 	}
 	return c.state.change(func(s *state) {
