@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -65,6 +66,31 @@ func TestContestedTermsSurviveStallAfterMassHandover(t *testing.T) {
 		}
 		c.requireHeld(standbys...)
 	})
+}
+
+// S7: the early renewals of one cell must not postpone those of another, with which they share no datagram.
+func TestNewTermsInSeveralCellsSoonSurviveLongStall(t *testing.T) {
+	const podCount, minAge, minTimeLeft = 4, 2500 * time.Millisecond, 6 * time.Second
+	t.Parallel()
+	topology := placement.Topology{CellSize: 3, CellsPerPod: 1}
+	for index := range 3 * podCount {
+		topology.Acceptors = append(topology.Acceptors, testbed.DescribeAcceptor(index, fmt.Sprintf("p%d/r%d", index/3, index%3)))
+	}
+	bed := testbed.NewWithTopology(t, topology)
+	server := bed.AddServer("a")
+	var claims []*testbed.Claim
+	for index := range 60 {
+		next := testbed.MakeVolume(index)
+		next.Cell = placement.CellID(index % podCount)
+		claims = append(claims, server.Acquire(next))
+		bed.RunFor(700 * time.Millisecond)
+		for _, claim := range claims {
+			age, timeLeft := bed.Now()-claim.GrantedAt, claim.GetReferenceDeadline()-bed.Now()
+			if age >= minAge && timeLeft < minTimeLeft {
+				t.Fatalf("a term has %s left at the age of %s, expected at least %s", timeLeft, age, minTimeLeft)
+			}
+		}
+	}
 }
 
 // S7: the short first grant would not outlast the backlog of a large server.
