@@ -84,6 +84,8 @@ type Channel struct {
 	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
 	loadedUntil clock.Instant
+	// saturatedUntil follows a datagram that has left handles behind. Until then a larger window would carry more bytes.
+	saturatedUntil clock.Instant
 	// unacknowledged holds, during Advance, the peers whose acknowledgement is due.
 	unacknowledged []*Peer
 }

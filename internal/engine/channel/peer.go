@@ -67,7 +67,7 @@ type sentPacket struct {
 	cost                        int
 	sentAt, repeatAt, timeoutAt clock.Instant
 	repeatCount                 int
-	// wasUnloaded tells that the node had only heartbeats in flight, or small datagrams in a window of full size.
+	// wasUnloaded tells that the node had only heartbeats in flight, or datagrams with room to spare in a window of full size.
 	wasUnloaded bool
 	// isLarge tells that the datagram may exceed wire.SmallDatagramSize.
 	isLarge bool

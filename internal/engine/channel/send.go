@@ -73,6 +73,9 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 		batch.Header.Class = getAlternateClass(f.class)
 	}
 	batch.Header.HasBacklog = !c.fillBatch(now, peer, f, batch, maxSize)
+	if batch.Header.HasBacklog {
+		c.saturatedUntil = now.Add(timing.MaxRoundTrip)
+	}
 	c.enqueuePending(peer)
 	if len(f.items) == 0 {
 		batch.Discard()

@@ -142,7 +142,7 @@ func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *sentPacket
 	if f.isBulk {
 		l.channel.observeLoad(now)
 	}
-	f.wasUnloaded = l.window.used == 0 || (!l.channel.IsLoaded(now) && !l.isReduced())
+	f.wasUnloaded = l.window.used == 0 || (now >= l.channel.saturatedUntil && !l.isReduced())
 	if l.window.used == 0 && now.Sub(l.answeredAt) > timing.LocalRoundTrip {
 		l.window.size = min(l.window.size, l.getMaxSize()) // Many nodes may start their next burst together.
 	}
