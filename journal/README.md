@@ -36,6 +36,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Narrow links](decisions/narrow-links.md)
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
 - [Wake-ups of an idle server](decisions/idle-wake-ups.md)
+- [No step of an event loop grows with the data](decisions/bounded-steps.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
 
 ### Fast failover
@@ -131,6 +132,9 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Saturated CPUs:** [53](bugs/open/bug-53-saturated-scheduler.md), [56](bugs/open/bug-56-rack-drain-overload.md),
   [58](bugs/open/bug-58-full-fleet-overload.md), [125](bugs/open/bug-125-full-agent-restart-is-late.md)
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
+  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md),
+  [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
+- **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
@@ -141,6 +145,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
   [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
+- **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
@@ -390,14 +395,20 @@ the history of expirations.
   [855](bugs/fixed/bug-855-damaged-slot-after-power-loss.md), [857](bugs/fixed/bug-857-zeroed-sector-and-checksum.md),
   [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
-  [905](bugs/fixed/bug-905-move-during-upgrade.md)
+  [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
+  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md)
+- **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
+  [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
-  [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md)
+  [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
-  [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md)
+  [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md), [980](bugs/fixed/bug-980-deletion-uses-outdated-votes.md)
+- **A former member kept state of a volume:** [982](bugs/fixed/bug-982-former-members-keep-generation.md),
+  [983](bugs/fixed/bug-983-deletion-mark-survives-move.md)
 - **Success or a diagnosis was reported without evidence:** [707](bugs/fixed/bug-707-second-controller-hides-frozen-volumes.md),
   [708](bugs/fixed/bug-708-import-drops-column-or-fails-halfway.md),
   [709](bugs/fixed/bug-709-standby-minimum-token-is-outdated.md), [710](bugs/fixed/bug-710-current-copy-refuses-term.md),
@@ -415,6 +426,7 @@ the history of expirations.
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
+- **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
 - **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
@@ -422,7 +434,7 @@ the history of expirations.
   [830](bugs/fixed/bug-830-path-report-stays-at-retired-acceptor.md),
   [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
-  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
+  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
@@ -438,7 +450,7 @@ the history of expirations.
   [772](bugs/fixed/bug-772-drain-fails-after-deletion.md), [773](bugs/fixed/bug-773-import-blocks-on-pipe.md),
   [774](bugs/fixed/bug-774-long-transfer-name.md), [775](bugs/fixed/bug-775-agent-keeps-old-certificate.md),
   [860](bugs/fixed/bug-860-stopped-restart-leaves-agent-draining.md),
-  [922](bugs/fixed/bug-922-piped-import-writes-beside-symlink.md)
+  [922](bugs/fixed/bug-922-piped-import-writes-beside-symlink.md), [986](bugs/fixed/bug-986-name-with-id-breaks-inventory.md)
 - **An alert was false or missing:** [780](bugs/fixed/bug-780-outage-raises-no-critical-alert.md),
   [781](bugs/fixed/bug-781-maintenance-raises-critical-alert.md),
   [782](bugs/fixed/bug-782-denied-server-raises-firewall-alert.md), [920](bugs/fixed/bug-920-udp-probes-miscount-voters.md),
