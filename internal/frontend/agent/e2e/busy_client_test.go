@@ -71,14 +71,18 @@ func BenchmarkSessionBesideBusyClient(b *testing.B) {
 				callers.Wait()
 				cancel()
 				time.Sleep(time.Second)
-				var lossError error
 				if count := healthy.countRecords(hasEnded); count > 0 {
-					lossError = fmt.Errorf("%d leases have ended, expected 0", count)
+					b.Errorf("%d leases have ended, expected 0", count)
 				}
-				testenv.ExpectIntermittentFailure(b, 536, lossError)
+				var pauseError error
+				interruptedCount := healthy.countRecords(func(record *leaseRecord) bool { return record.resumedAt.Load() != 0 })
+				if interruptedCount > 0 {
+					pauseError = fmt.Errorf("%d leases were without a deadline, expected 0", interruptedCount)
+				}
+				testenv.ExpectIntermittentFailure(b, 536, pauseError)
 				b.ReportMetric(float64(callCount.Load())/duration.Seconds(), "calls/s")
 				b.ReportMetric(float64(healthy.countRecords(hasEnded)), "ended-leases")
-				b.ReportMetric(float64(healthy.countRecords(func(record *leaseRecord) bool { return record.resumedAt.Load() != 0 })), "interrupted-leases")
+				b.ReportMetric(float64(interruptedCount), "interrupted-leases")
 				b.ReportMetric(float64(strings.Count(a.GetOutput(), "session timeout")), "session-timeouts")
 			}
 		})
