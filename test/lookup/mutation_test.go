@@ -44,6 +44,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("locates take turns", "TestCallsToKnownHoldersDoNotStarveLocate", "expected a",
 			replace("resolver", "r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityHigh", "r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal")),
 		detectByTrace("no early question in a queue", "TestReaderWithQueuedRequestsWaitsForPush", "expected 0", disable("resolver_pass", "c.isStandby()")),
+		detectByTrace("late calls locate first", "TestLocateOfLateCallPassesQueuedQuestions", timeout, disable("resolver_pass", "r.peers.hasTimelyAnswers()")),
 		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,
 			disable("waits", "t.config.IsBacklogged(now, server)")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,

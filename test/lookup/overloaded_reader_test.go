@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // Answers wait in the reader's socket during its pause. Its next requests go to failed holders, and return no credit.
@@ -67,4 +69,22 @@ func TestCallsToKnownHoldersDoNotStarveLocate(t *testing.T) {
 	if name := answers.GetLastHolder(); name != "a" {
 		t.Errorf("the lookup named %q, expected a", name)
 	}
+}
+
+// The requests to the failed holders take the reader's credit for more than half a second.
+func TestLocateOfLateCallPassesQueuedQuestions(t *testing.T) {
+	const holderCount = 80
+	c := newCell(t)
+	vm := c.AddReader("vm")
+	for index := range holderCount {
+		server := c.AddServer(fmt.Sprint("failed-", index))
+		vm.Lookup(server.Hold(testbed.MakeVolume(index)).Volume)
+		c.Block(from(vm), to(server))
+	}
+	c.RunFor(time.Second)
+	locates := c.Capture(from(vm), withKind(wire.KindLocate))
+	for index := range holderCount {
+		vm.StartLookup(testbed.MakeVolume(index), 0)
+	}
+	locates.WaitForMatch(2 * timing.HedgeDelay)
 }

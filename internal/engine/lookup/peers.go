@@ -110,6 +110,11 @@ func (t *peerTable) setMap(clusterMap *placement.Map) {
 
 func (t *peerTable) getRenewInterval() time.Duration { return t.clusterMap.Timing.RenewInterval }
 
+// hasTimelyAnswers reports whether queues and slow peers add little to the round trip.
+func (t *peerTable) hasTimelyAnswers() bool {
+	return t.channel.RoundTrip() == t.channel.TimelyRoundTrip()
+}
+
 func (t *peerTable) hasCell(id placement.CellID) bool { return int(id) < len(t.clusterMap.Cells) }
 
 // getAcceptor returns the peer of an acceptor in the map.

@@ -32,7 +32,7 @@ type resolver struct {
 	// like a call. The members take turns with the holders, because either could starve the other under overload.
 	// Other watches ask a successor first, because the others may be a failed rack, and a located one last, so that
 	// they have located many of its volumes by then.
-	standbyLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
+	urgentLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -51,7 +51,7 @@ type resolver struct {
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
 	r := &resolver{config: config, status: status, peers: peers}
 	r.queries = slab.NewKeyed(config.Seed, func(q *query) placement.VolumeKey { return q.ref.Key })
-	r.standbyLocateQueue = peers.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassLookup, r.encodeLocate)
+	r.urgentLocateQueue = peers.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassLookup, r.encodeLocate)
 	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callQueue.IsExpiring = r.isHedged
 	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeLocate)

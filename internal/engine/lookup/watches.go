@@ -274,8 +274,8 @@ func (t *watchTable) handleEnded(now clock.Instant, push *wire.Entry) {
 // handleAbsent follows a round that the holder of v has missed. Unless answers are slow, it is probably down.
 // All its watchers have the same report, so they only probe it and turn to the cell.
 func (t *watchTable) handleAbsent(now clock.Instant, v *watchedVolume) {
-	if sender := t.peers.channel; sender.RoundTrip() == sender.TimelyRoundTrip() {
-		sender.Suspect(t.peers.connect(v.holder).peer)
+	if t.peers.hasTimelyAnswers() {
+		t.peers.channel.Suspect(t.peers.connect(v.holder).peer)
 	}
 	t.beginQuery(now, v)
 	t.timers.SetNoLaterThan(&v.timer, now.Add(t.computeTimeout()-timing.RoundTimeout))
