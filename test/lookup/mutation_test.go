@@ -41,8 +41,6 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R9 time left of a kept question", "TestDelayedConfirmationOfStandbyGivesNoAnswer", "expected unknown",
 			replace("confirmer", "c.confirm(now, request.receivedAt,", "c.confirm(now, request.receivedAt.Add(-DefaultTimeout),")),
 		detectByTrace("N4 own pause", "TestPauseOfReaderDoesNotThrottleIt", timeout, replace("client", "c.channel.ObserveResume(now)", "")),
-		detectByTrace("locates take turns", "TestCallsToKnownHoldersDoNotStarveLocate", "expected a",
-			replace("resolver", "r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityHigh", "r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal")),
 		detectByTrace("no early question in a queue", "TestReaderWithQueuedRequestsWaitsForPush", "expected 0", disable("resolver_pass", "c.isStandby()")),
 		detectByTrace("late calls locate first", "TestLocateOfLateCallPassesQueuedQuestions", timeout, disable("resolver_pass", "r.peers.hasTimelyAnswers()")),
 		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,

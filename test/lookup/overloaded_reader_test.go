@@ -44,33 +44,6 @@ func TestPauseOfReaderDoesNotThrottleIt(t *testing.T) {
 	c.waitForAllAnswers([]*testbed.Answers{vm.StartLookup(volume, 0)}, "a", 50*time.Millisecond)
 }
 
-// The calls to the slow holders could use all of the reader's credit.
-func TestCallsToKnownHoldersDoNotStarveLocate(t *testing.T) {
-	const holderCount, callInterval = 20, 100 * time.Millisecond
-	c := newCell(t)
-	c.holdSteadily()
-	vm := c.AddReader("vm")
-	for index := range holderCount {
-		server := c.AddServer(fmt.Sprint("slow-", index))
-		vm.Lookup(server.Hold(testbed.MakeVolume(1 + index)).Volume)
-		c.delayPackets(func(packet testbed.Packet) bool { return from(server)(packet) && to(vm)(packet) }, 150*time.Millisecond, false)
-	}
-	runLoad := func(duration time.Duration) {
-		for range duration / callInterval {
-			for index := range holderCount {
-				vm.StartLookup(testbed.MakeVolume(1+index), 0)
-			}
-			c.RunFor(callInterval)
-		}
-	}
-	runLoad(2 * time.Second)
-	answers := vm.StartLookup(volume, 0)
-	runLoad(2 * time.Second)
-	if name := answers.GetLastHolder(); name != "a" {
-		t.Errorf("the lookup named %q, expected a", name)
-	}
-}
-
 // The requests to the failed holders take the reader's credit for more than half a second.
 func TestLocateOfLateCallPassesQueuedQuestions(t *testing.T) {
 	const holderCount = 80

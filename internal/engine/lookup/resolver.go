@@ -29,7 +29,7 @@ type resolver struct {
 	peers   *peerTable
 	watches *watchTable
 	// In order of priority. A watch with a FailedToken has a blocked caller, so it locates first and asks a successor
-	// like a call. The members take turns with the holders, because either could starve the other under overload.
+	// like a call. Under overload, finishing a call must go before starting another; see askMembers for the exception.
 	// Other watches ask a successor first, because the others may be a failed rack, and a located one last, so that
 	// they have located many of its volumes by then.
 	urgentLocateQueue, callQueue, callLocateQueue, successorQueue, watchLocateQueue, knownHolderQueue, newHolderQueue *channel.SendQueue
@@ -54,7 +54,7 @@ func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolv
 	r.urgentLocateQueue = peers.channel.AddSendQueue(channel.PriorityUrgent, transport.ClassLookup, r.encodeLocate)
 	r.callQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callQueue.IsExpiring = r.isHedged
-	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityHigh, transport.ClassLookup, r.encodeLocate)
+	r.callLocateQueue = peers.channel.AddSendQueue(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
 	r.successorQueue = peers.channel.AddSendQueue(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
 	r.successorQueue.IsExpiring = isAlwaysExpiring
 	r.watchLocateQueue = peers.channel.AddSendQueue(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
