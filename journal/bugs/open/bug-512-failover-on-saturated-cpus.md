@@ -8,4 +8,4 @@
 | Cause | Why it stays |
 | --- | --- |
 | The scheduler starves one busy process for 350 ms, while less than a quarter of its monitor's other owners are late, and [its rack has no symptoms](../../decisions/failover-starved-racks.md). It is reported. | The monitor cannot tell that from a hang. A lower threshold would slow down real failovers after every short stall of a shared host. |
-| The takeover begins while the beacons still use CPU time, because shedding them takes 1 to 4 s. Terms are then suspended, and new ones, which are short, expire. | A server pays about 180 us per beacon, for two wake-ups. Only fewer wake-ups would remove that load. |
+| The takeover begins while the beacons still use CPU time. Terms are then suspended, and new ones, which are short, expire. | A late owner now has a longer timeout and fewer beacons from its second late one on ([decision](../../decisions/failover-adaptive-timeout.md)). A load that delays its first one by 350 ms gives no such warning. |
