@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -226,6 +227,37 @@ func TestWipedMemberIsRemovedBeforeItsRebuild(t *testing.T) {
 	a.crashProcess()
 	a.restartCell()
 	a.waitForCompleteTerm().requireBlock(0, 1)
+}
+
+// Bug 993.
+func TestSecondaryForgetsRemovedPeerOnceItIsNoMember(t *testing.T) {
+	v := newTestVolume(t, modeLog, 4*time.Second)
+	v.createCopies(3)
+	a, b, c, d := v.servers[0], v.servers[1], v.servers[2], v.servers[3]
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	d.openCopy()
+	b.setPeers(a, d)
+	term.waitForPeers()
+	requireEqual(t, "the servers of b while c is a member", fmt.Sprint(b.getState().Servers), "[c a d]")
+
+	var testedMemberCount atomic.Int32
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodUpdate && r.Update.isSessionTest() {
+			testedMemberCount.Store(int32(len(b.getState().Members)))
+		}
+		return handle()
+	})
+	setMembers(b, a)
+	term.waitForPeers()
+	requireEqual(t, "the number of members at the last test of the session", testedMemberCount.Load(), 2)
+	c.stopProcess()
+	v.waitUntil("b has one server", func() bool { return len(b.getState().Servers) == 1 })
+	requireError(t, b.getCopy().host.resynchronizationSlots.Acquire(t.Context(), DefaultMaxResynchronizations), nil)
+	a.wipeDisk()
+	a.openCopy()
+	b.waitForTerm()
+	v.waitUntil("b is the sole copy", func() bool { return b.getState().isSoleCopy() })
 }
 
 func TestAbsentMemberOfIdleVolumeStaysWhileCopyIsAdded(t *testing.T) {
