@@ -16,7 +16,40 @@ to begin, and then gave a failover of 10 s for up to 43 s ([bug 885](../bugs/fix
 The chosen design deletes the hold-down's state, its backoff, and the monitor's request to shed load. Two late beacons cost no speed, because the monitor
 already withheld the report for the 3 s that the owner now asks for.
 
-RESULTS
+## Measurements
+
+Every run is listed. The machine was shared, and the hypervisor withheld up to 41% of its time, so only large differences count. The first two designs had the prototype of
+[bug 720](../bugs/fixed/bug-720-starved-host-collapses.md), and the last one its fix. No run had two holders or a stale answer.
+
+**A starved host.** 100 of 400 servers share one CPU, of which they get 0.7 times their healthy use for 17 s. Frozen is the larger of the suspended and the vacant time.
+
+| Design | Frozen volume-seconds | Leases lost |
+| --- | --- | --- |
+| `880b39fd`, without the fix of bug 720 | 120,128 | 12,423 |
+| Hold-downs | 159,438; 58,075 | 8,829; 2,236 |
+| Fallback | 3,375; 8,102 | 0; 583 |
+| Adaptive timeout, first version, without F15 | 1,264 | 0 |
+| **With F15** (`c2166e1c`) | 27; 49,714 (with 24 to 34% steal time) | 0; 2,165 |
+| The same, with four acceptors on that CPU | 7,007 | 774 |
+
+**A tighter limit.** Plain leases need about 0.15 cores there. These runs do not show what F15 gains by itself, because their limits and steal times differ.
+
+| Design | Cores | Frozen volume-seconds | Leases lost |
+| --- | --- | --- | --- |
+| Plain leases | 0.18; 0.15 | 0; 35,624 | 0; 13,292 |
+| Fallback | 0.18 | 118,014 | 27,050 |
+| Adaptive timeout without F15 | 0.20; 0.18; 0.18; 0.14 | 1,189; 120,710; 243,087; 304,814 | 0; 13,858; 20,609; 28,417 |
+| With F15 | 0.15; 0.15 | 1,182; 66,266 | 0; 10,286 |
+
+**A rack's failure on saturated CPUs.** 50 of 284 servers lose power, with all processes on three CPUs. No run lost a healthy lease, or had over 28 suspended volume-seconds.
+
+| Design | Freeze p50 (ms) | Freeze p99 (ms) |
+| --- | --- | --- |
+| Hold-downs | 1,170; 8,468; 1,069 | 10,015; 10,295; 9,817 |
+| Fallback | 8,924; 8,436; 1,108 | 10,197; 9,907; 9,688 |
+| **Adaptive timeout** (the last run with F15) | 1,395; 1,185; 902 | 3,598; 1,361; 2,885 |
+
+The p99 of about 3 s fits `timing.StarvationPeriod`, which two beacons that are 21 ms late start. A period in proportion to the delay was not measured.
 
 ## Why a longer timeout is safe
 
