@@ -26,10 +26,10 @@ Every run is listed. The machine was shared, and the hypervisor withheld up to 4
 | Design | Frozen volume-seconds | Leases lost |
 | --- | --- | --- |
 | `880b39fd`, without the fix of bug 720 | 120,128 | 12,423 |
-| Hold-downs | 159,438; 58,075 | 8,829; 2,236 |
-| Fallback | 3,375; 8,102 | 0; 583 |
+| Hold-downs | 159,438; 58,075; 50,038 | 8,829; 2,236; 531 |
+| Fallback | 3,375; 8,102; 17,063 | 0; 583; 856 |
 | Adaptive timeout, first version, without F15 | 1,264 | 0 |
-| **With F15** (`c2166e1c`) | 27; 49,714 (with 24 to 34% steal time) | 0; 2,165 |
+| **With F15** (`c2166e1c`) | 27; 49,714 (with 24 to 34% steal time); 233 | 0; 2,165; 309 |
 | The same, with four acceptors on that CPU | 7,007 | 774 |
 
 **A tighter limit.** Plain leases need about 0.15 cores there. These runs do not show what F15 gains by itself, because their limits and steal times differ.
