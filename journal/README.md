@@ -37,6 +37,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
 - [Wake-ups of an idle server](decisions/idle-wake-ups.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
+- [Shedding lookups without timestamps](decisions/load-shedding.md)
+- [Wake-ups of the runtime's monitor thread](decisions/runtime-monitor-wake-ups.md)
 
 ### Fast failover
 
@@ -424,7 +426,8 @@ the history of expirations.
   [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
-- **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md)
+- **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
+  [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),

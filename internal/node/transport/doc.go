@@ -11,6 +11,7 @@
 //   - The loop has no periodic tick: it sleeps until a datagram, a task or a deadline.
 //     Only while CPU-bound goroutines starve it do workers poll for it, one at a time.
 //   - Only Config.BatchWindow lets a sleeping loop leave a datagram unread.
+//   - The lookups that have waited in their socket through a long stall have Datagram.IsStale.
 //   - A reply leaves from the local address at which its request arrived.
 //   - Every dropped datagram is counted in Stats.
 //

@@ -4,7 +4,12 @@
 - **How it showed:** Every fourth server shared one CPU, and those 100 needed 0.16 cores with plain leases. They got 0.06 cores for 3 s, and then
   1.5 times their need. 49 to 61% of the lookups were unknown 8 to 14 s later in 6 of 6 runs, against 0.8% without the 3 s. Up to 3,039 plain
   leases ended. No socket dropped a datagram, but those servers received 7,260 a second instead of 1,260.
-- **Test:** `TestStarvedHolderDropsRequestsThatWaitedInItsSocket` marks the first cause.
+- **Fix:** A node takes the lateness of its own timers as its stall ([the options](../../decisions/load-shedding.md)). After 400 ms it drops the clients' lookup requests
+  in its socket. After 50 ms a server's watches yield, and it keeps its relay. A late heartbeat gets the reports, and holders allow for the round's duration.
+- **Tests:** `TestStarvedHolderDropsRequestsThatWaitedInItsSocket`, `TestOnlyStallMakesWholeSocketStale`, `TestLateHeartbeatGetsReport`,
+  `TestHolderKeepsRelayWhoseRoundIsProlonged` and `TestWatchesOfStalledServerYield`.
+- **Cost:** A fresh request that arrives at the end of a long stall needs its retransmission. A stalled server's watches report "unknown" instead of asking.
+- **Changed test:** `TestCPULimitStarvesRenewals` needs a simulated server to lose its leases. At the lowest CPU limit it now keeps those of 10 s, so the test has leases of 1 s.
 
 ## Causes
 
@@ -27,5 +32,4 @@ watches yield, and corrected the relay's rules.
 | Only dropping old requests | | 44; 57 |
 | Only the relay's rules | | 58 |
 
-It is not merged. The kernel's timestamps use the wall clock, which `TestLeasePathDoesNotReadWallClock` forbids, and the simulator gives a
-datagram no age in its socket. It did not help `retry-storm`.
+It was not merged, because the kernel's timestamps use the wall clock (P8). It did not help `retry-storm`.
