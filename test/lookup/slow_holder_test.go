@@ -81,3 +81,13 @@ func TestWatchesOfStalledServerYield(t *testing.T) {
 		t.Errorf("a stalled client without a lease has asked %d holders at once, expected 8", count)
 	}
 }
+
+func TestShortStallDelaysWatchesOnlyBriefly(t *testing.T) {
+	c := newCell(t)
+	var claims []*testbed.Claim
+	for index := range 8 {
+		claims = append(claims, c.a.Hold(testbed.MakeVolume(index)))
+	}
+	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxTimelyStall+time.Millisecond)
+	c.waitForAllAnswers(watchAll(c.b, claims), "a", 3*timing.MaxTimelyStall)
+}

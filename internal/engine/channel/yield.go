@@ -40,6 +40,11 @@ func (c *Channel) ObserveLeaseBacklog(now clock.Instant, hasBacklog bool) {
 	}
 }
 
+// YieldUntil makes a channel of wire.LayerLookup yield at least until endsAt, as after a backlog.
+func (c *Channel) YieldUntil(endsAt clock.Instant) {
+	c.yield.endsAt, c.yield.minEndsAt = max(c.yield.endsAt, endsAt), max(c.yield.minEndsAt, endsAt)
+}
+
 // IsYielding reports whether the node's lease channel has a backlog, or had one recently.
 func (c *Channel) IsYielding(now clock.Instant) bool { return now < c.yield.endsAt }
 

@@ -1,0 +1,33 @@
+# Shedding lookups without timestamps
+
+## Problem
+
+A starved server answered requests that had waited for seconds, and queried all its own watches ([bug 720](../bugs/fixed/bug-720-starved-host-collapses.md)).
+The kernel's receive timestamps use the wall clock, which the lease path must not read.
+
+## How a node knows that it is late
+
+| Option | Result |
+| --- | --- |
+| The time since the socket was last empty | Not built: an idle server sleeps for seconds, so each fresh request would look old. |
+| The sender's stamps | Not built: it needs a clock offset for each sender, and cannot judge a VM's first request. |
+| The queue's depth | Not built: a takeover's burst at a healthy standby looks the same. |
+| The lateness of the node's own timer (chosen) | It is a lower bound of the stall, costs one clock reading, and works in the simulator. It misses a stall that ends before the next timer. |
+
+## What it drops
+
+The probe of bug 720, on CPUs that others used too. About 0.7% of the lookups are unknown without any fault.
+
+| Rule | Leases lost | Unknown lookups (%) |
+| --- | --- | --- |
+| None | 1,450; 3,039; 0 | 61; 58; 54 |
+| After a stall of 200 ms, keep the newest share of the socket, as if arrivals were even | 0 | 0.7 |
+| After a stall of 400 ms, drop all requests in the socket (chosen) | 0; 0; 0 | 1.2; 0.8; 0.8 |
+
+Senders back off, so arrivals are not even: the first rule answered requests of 1.6 s. Replies, pushes and lease traffic are never dropped for a stall.
+
+A dead rack on three saturated CPUs had a freeze p99 of 1,299, 2,977 and 2,754 ms without dropping and yielding, and 1,054, 1,216 and 896 ms with them, on three seeds.
+The last build also had [fewer wake-ups of the monitor thread](runtime-monitor-wake-ups.md). Lookup clients never yield.
+
+## How long watches yield
+
