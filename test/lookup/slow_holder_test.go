@@ -82,12 +82,12 @@ func TestWatchesOfStalledServerYield(t *testing.T) {
 	}
 }
 
-func TestShortStallDelaysWatchesOnlyBriefly(t *testing.T) {
+func TestShortStallDoesNotDelayWatches(t *testing.T) {
 	c := newCell(t)
 	var claims []*testbed.Claim
 	for index := range 8 {
 		claims = append(claims, c.a.Hold(testbed.MakeVolume(index)))
 	}
-	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxTimelyStall+time.Millisecond)
+	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxBurstStall, true)
 	c.waitForAllAnswers(watchAll(c.b, claims), "a", 3*timing.MaxTimelyStall)
 }

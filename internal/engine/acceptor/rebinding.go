@@ -72,6 +72,9 @@ func (e *Engine) applyRebinding(change *mapChange, index int) {
 		stored.cell = rebinding.To
 		stored.Rebind(next.Cells[rebinding.To].Epoch, isKnown)
 		e.generations.set(rebinding.Key, stored)
+		if !next.Cells[rebinding.To].HasMember(e.config.ID) {
+			e.generations.unsweptPageCount = len(e.generations.byKey.pages)
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ const (
 	fullItemCount = 64
 	// bulkItemCount is the number of handles in a datagram that shows a mass change.
 	bulkItemCount = fullItemCount / 4
+	// maxEncodedCount bounds the handles that one Advance sends or discards, to a few milliseconds.
+	maxEncodedCount = 4096
 	// These bound the entries of a probe (N5, N7) and of a request that is repeated early, in bytes.
 	maxProbeSize    = 256
 	maxRepeatedSize = 512
@@ -79,11 +81,16 @@ type Channel struct {
 	minLossTimeout  time.Duration
 	timers          timer.Heap[*Peer]
 	sentCount       uint64
+	encodedCount    int
 	idleSentPackets []*sentPacket
 	// backgroundSentAt is the time of the last lookup datagram of PriorityLow or lower.
 	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
 	loadedUntil clock.Instant
+	// saturatedUntil follows a datagram that has left handles behind. Until then a larger window would carry more bytes.
+	saturatedUntil clock.Instant
+	// resumedAt is the instant of the last ObserveResume.
+	resumedAt clock.Instant
 	// unacknowledged holds, during Advance, the peers whose acknowledgement is due.
 	unacknowledged []*Peer
 }
@@ -273,19 +280,23 @@ func (c *Channel) HasBacklog(now clock.Instant) bool {
 
 // Advance handles timeouts, sends what the limiter admits, and returns when it must be called again.
 func (c *Channel) Advance(now clock.Instant) clock.Instant {
+	c.encodedCount = 0
 	c.timers.RunDue(now, c.handleTimer)
 	for index := range probeQueue {
-		for now >= c.findSendTime(now, index) {
+		for now >= c.findSendTime(now, index) && c.encodedCount < maxEncodedCount {
 			c.sendRequest(now, c.dequeue(index), index/2)
 		}
 	}
 	for _, index := range [...]Priority{callProbeQueue, probeQueue} {
-		for now >= c.findSendTime(now, index) {
+		for now >= c.findSendTime(now, index) && c.encodedCount < maxEncodedCount {
 			c.sendProbe(now, c.dequeue(index))
 		}
 	}
 	next := c.limiter.advance(now)
 	c.sendAcks(now)
+	if c.encodedCount >= maxEncodedCount {
+		return now
+	}
 	next = min(next, c.timers.FindNext())
 	for index := range queueCount {
 		// A peer that a later queue's datagram has enqueued again is served when that one is acknowledged or lost.

@@ -74,6 +74,9 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 		batch.Header.Class = getAlternateClass(f.class)
 	}
 	batch.Header.HasBacklog = !c.fillBatch(now, peer, f, batch, maxSize)
+	if batch.Header.HasBacklog {
+		c.saturatedUntil = now.Add(timing.MaxRoundTrip)
+	}
 	c.enqueuePending(peer)
 	if len(f.items) == 0 {
 		batch.Discard()
@@ -114,8 +117,11 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *sentPacket, batch 
 				return false
 			}
 			pending.removeFirst()
+			c.encodedCount++
 			if batch.Len() > size {
 				f.items = append(f.items, item{sendQueue.index, handle})
+			} else if c.encodedCount >= maxEncodedCount {
+				return false
 			}
 		}
 	}

@@ -5,7 +5,7 @@
   1.5 times their need. 49 to 61% of the lookups were unknown 8 to 14 s later in 6 of 6 runs, against 0.8% without the 3 s. Up to 3,039 plain
   leases ended. No socket dropped a datagram, but those servers received 7,260 a second instead of 1,260.
 - **Fix:** A node takes the lateness of its own timers as its stall ([the options](../../decisions/load-shedding.md)). After 400 ms it drops the clients' lookup requests
-  in its socket. After 50 ms a server's watches yield, and it keeps its relay. A late heartbeat gets the reports, and holders allow for the round's duration.
+  in its socket. After 200 ms a server's watches yield, and it keeps its relay. A late heartbeat gets the reports, and holders allow for the round's duration.
 - **Tests:** `TestStarvedHolderDropsRequestsThatWaitedInItsSocket`, `TestOnlyStallMakesWholeSocketStale`, `TestLateHeartbeatGetsReport`,
   `TestHolderKeepsRelayWhoseRoundIsProlonged` and `TestWatchesOfStalledServerYield`.
 - **Cost:** A fresh request that arrives at the end of a long stall needs its retransmission. A stalled server's watches report "unknown" instead of asking.
