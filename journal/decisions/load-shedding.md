@@ -31,3 +31,16 @@ The last build also had [fewer wake-ups of the monitor thread](runtime-monitor-w
 
 ## How long watches yield
 
+Two workloads pull in opposite directions. Starved servers need a long yield. But when the relay pauses for 3 s, all healthy servers query their watches at once,
+stall briefly in that burst, and must not yield. Each figure is one run.
+
+| Rule | Starved servers: leases lost, unknown lookups (%) | Paused relay: unknown watch answers (%) |
+| --- | --- | --- |
+| No yielding | | 0.04; 0.63 |
+| Each stall of 50 ms counts as a lease backlog, which yields about 1 s longer | 0, 1.2; 0, 0.8; 0, 0.8 | 11.6 |
+| Yield for twice the stall | 0, 2.8 | 0.01 |
+| Yield for the stall's square over 50 ms, at most 2 s | 2,973, 31 | 5.1 |
+| Like a backlog, but only a stall of 200 ms begins it, and those of 50 ms prolong it (chosen) | 0, 0.6; 0, 0.5 | 0.31 |
+
+The fourth row shows that the margin is thin at 1.5 times the need. The chosen rule recovered 4 and 8 s after the trigger. A slow holder still gets more
+questions than a healthy one, because a missed round makes all its watchers ask it.

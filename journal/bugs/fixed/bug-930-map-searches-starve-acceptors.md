@@ -14,5 +14,7 @@
 | --- | --- | --- |
 | With the fix of bug 720 | 200,000 | 100 |
 | No searches at all | 0 | 0.9 |
-| Three acceptors per search | 0 | 1.2 |
+| Three acceptors per search | 0; 0 | 1.2; 5.0 |
 | The same, with 100 starved servers too | 0 | 0.8 |
+
+Lookups miss the target of 1%: bursts of unknown answers recur for up to 10 s after the trigger, also without any search. Their cause is not traced.
