@@ -33,6 +33,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 
 - [The event loop](decisions/transport.md)
 - [Repeats, the window and group moves under congestion](decisions/congestion.md)
+- [Renewals before acquisitions](decisions/renewals-before-acquisitions.md)
 - [Narrow links](decisions/narrow-links.md)
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
 - [Wake-ups of an idle server](decisions/idle-wake-ups.md)

@@ -105,7 +105,7 @@ func TestChangeOfCellUnderLossKeepsManyLeases(t *testing.T) {
 	}
 }
 
-// Only three heartbeats of an idle server raise the base round trip. Until then the delay counts as a queue (N4).
+// Only three heartbeats of a server without bulk work raise the base round trip. Until then the delay counts as a queue (N4).
 func TestBulkAcquisitionAfterDelayIncreaseIsTimely(t *testing.T) {
 	t.Parallel()
 	c := newCellOfFive(t)

@@ -27,6 +27,8 @@ and the table's last row took 8.0 to 11.7 s.
 
 ## Still open: a path that has become longer
 
-Only three heartbeats of an idle server raise the base round trip. Until then the delay counts as a queue, and about four datagrams are in flight.
+Only three heartbeats of a server without bulk work raise the base round trip ([bug 375](../fixed/bug-375-cell-change-delays-handovers.md)). Until then the delay counts as a queue, and about four datagrams are in flight.
 `TestBulkAcquisitionAfterDelayIncreaseIsTimely` marks it: 10,000 acquisitions take 19.6 s (20.9 s before).
 That is the likely cause of the fourth real run at 45 ms, 30 s after the delay began. The standby had 3,308 of 25,000 leases 28 s after the drain began (7,385 before).
+
+A probe with an emptied window, as in BBR, was not built. It drains only this server's queue, so the servers of a re-election would take their shared queue for the path, and enlarge their windows.

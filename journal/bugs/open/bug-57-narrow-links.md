@@ -19,6 +19,12 @@
 On real processes that scenario had one late handover before and none after, in one run each.
 A first slot of one datagram on every path made 20,000 calls a second miss their timeout at 50 ms. Slots now have the cost of N4.
 
+## Partly open: a re-election
+
+After a blackout, new terms moved to other groups through a full queue, and watches competed with them. [The decision](../../decisions/renewals-before-acquisitions.md) has the trace, the fix and the
+rejected rules. `TestCongestedGroupIsRenewedDespiteUndecidedAttempt` and `TestReelectionOnNarrowLinksKeepsNewLeases` fail without it.
+`TestReelectionBehindOverflowingQueuesKeepsNewLeases` marks what remains: 80 servers on five links of 1 Mbit/s lose up to 40 leases, where they lost 346 to 518.
+
 ## Still open: a relay on a narrow link
 
 `TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 925. A round of 320 holders is about 36 kB each way, and the reports are more. Once the

@@ -29,14 +29,20 @@ The threshold is a judgement: at 8 us each, 8,192 acquisitions take about 70 ms,
 
 **Cost:** A large server that crashes while it proposes blocks a contested volume for 3.5 s instead of 1 s, as it does an uncontested one. The checker reports such a handover as late.
 
-## Still open: the first round trip, and mass changes of smaller servers
+## Mass changes and several cells
+
+A tester found that 50 contested terms, or steady handovers, prevented the renewal at the grant: a stall of 2 s ended 143 to 200 of 200 terms on real processes. It now ends none.
+A contested group closes at its first grant, and is renewed when its last attempt wins (`TestContestedTermsSurviveStallAfterMassHandover`).
+The early renewals of one cell also postponed those of the others until 2 s were left (`TestNewTermsInSeveralCellsSoonSurviveLongStall`).
+Both cost datagrams that were shared before. See [the decision](../../decisions/renewals-before-acquisitions.md).
+
+## Still open: the first round trip
 
 `TestContestedTermSurvivesStallInItsFirstRoundTrip` marks it. Reporting the grant only after that renewal would close the gap. But a candidate that then
-crashes unreported would block the volume for 4.5 s, which is [bug 60](bug-60-late-handovers.md) made worse. In a mass change a renewal at the grant would
-move every term out of its cohort, whose other attempts are undecided (R7).
+crashes unreported would block the volume for 4.5 s, which is [bug 60](bug-60-late-handovers.md) made worse. A term also waits for the other attempts of its cohort, for at most 500 ms (R7).
 
 Five tests of the Go API, and the runbooks' load, still use a tenth of their volumes under `-short`, which runs with the race detector. At full load on two cores that other work shared, the five passed twice,
 and later `TestSlowConsumerGetsEveryVolumeInEachCall` got "unknown" for most volumes. All of them also run at full load without the race detector. The runbooks were not tried.
 
 With 200 to 240 ms each way and 10% loss, a takeover of 8,000 leases lost 25 new terms (`BenchmarkImpairedLinks/small-slow-takeover`, seed 77). A server with a
-backlog sends a member one step per loss timeout, so a first grant has room for only two. That was traced, and no change was tried.
+backlog sends a member one step per loss timeout, so a first grant has room for only two. That was traced, and not measured again after the changes above.
