@@ -39,6 +39,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Wake-ups of an idle server](decisions/idle-wake-ups.md)
 - [No step of an event loop grows with the data](decisions/bounded-steps.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
+- [Shedding lookups without timestamps](decisions/load-shedding.md)
+- [Wake-ups of the runtime's monitor thread](decisions/runtime-monitor-wake-ups.md)
 
 ### Fast failover
 
@@ -435,6 +437,9 @@ the history of expirations.
   [830](bugs/fixed/bug-830-path-report-stays-at-retired-acceptor.md),
   [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
+  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
+- **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
+  [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),

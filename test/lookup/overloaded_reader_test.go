@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // Answers wait in the reader's socket during its pause. Its next requests go to failed holders, and return no credit.
@@ -42,29 +44,20 @@ func TestPauseOfReaderDoesNotThrottleIt(t *testing.T) {
 	c.waitForAllAnswers([]*testbed.Answers{vm.StartLookup(volume, 0)}, "a", 50*time.Millisecond)
 }
 
-// The calls to the slow holders could use all of the reader's credit.
-func TestCallsToKnownHoldersDoNotStarveLocate(t *testing.T) {
-	const holderCount, callInterval = 20, 100 * time.Millisecond
+// The requests to the failed holders take the reader's credit for more than half a second.
+func TestLocateOfLateCallPassesQueuedQuestions(t *testing.T) {
+	const holderCount = 80
 	c := newCell(t)
-	c.holdSteadily()
 	vm := c.AddReader("vm")
 	for index := range holderCount {
-		server := c.AddServer(fmt.Sprint("slow-", index))
-		vm.Lookup(server.Hold(testbed.MakeVolume(1 + index)).Volume)
-		c.delayPackets(func(packet testbed.Packet) bool { return from(server)(packet) && to(vm)(packet) }, 150*time.Millisecond, false)
+		server := c.AddServer(fmt.Sprint("failed-", index))
+		vm.Lookup(server.Hold(testbed.MakeVolume(index)).Volume)
+		c.Block(from(vm), to(server))
 	}
-	runLoad := func(duration time.Duration) {
-		for range duration / callInterval {
-			for index := range holderCount {
-				vm.StartLookup(testbed.MakeVolume(1+index), 0)
-			}
-			c.RunFor(callInterval)
-		}
+	c.RunFor(time.Second)
+	locates := c.Capture(from(vm), withKind(wire.KindLocate))
+	for index := range holderCount {
+		vm.StartLookup(testbed.MakeVolume(index), 0)
 	}
-	runLoad(2 * time.Second)
-	answers := vm.StartLookup(volume, 0)
-	runLoad(2 * time.Second)
-	if name := answers.GetLastHolder(); name != "a" {
-		t.Errorf("the lookup named %q, expected a", name)
-	}
+	locates.WaitForMatch(2 * timing.HedgeDelay)
 }
