@@ -59,6 +59,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 
 - [Lookups and replica notification](decisions/lookups.md)
 - [Watches learn of a new holder by a push from the cell](decisions/pushes-to-watches.md)
+- [A waiting VM asks the standby in advance](decisions/advance-question.md)
 - [Lookups on saturated CPUs](decisions/lookups-on-saturated-cpus.md)
 - [Handovers on request, and drains by cell](decisions/remote-handovers.md)
 - [Pacing drains, and rebalancing a large fleet](decisions/drain-pacing.md)
@@ -301,6 +302,7 @@ the history of expirations.
   [398](bugs/fixed/bug-398-client-restart-during-drain.md), [412](bugs/fixed/bug-412-drain-cancels-standby-before-grant.md),
   [413](bugs/fixed/bug-413-resume-keeps-withdrawal.md), [414](bugs/fixed/bug-414-blocked-log-delays-agent-exit.md)
 - **A lookup or a watch used an old answer, or was late:** [40](bugs/fixed/bug-40-buffered-observations.md),
+  [970](bugs/fixed/bug-970-own-pause-throttles-lookups.md), [971](bugs/fixed/bug-971-questions-starve-locates.md),
   [41](bugs/fixed/bug-41-old-answers-in-batch.md), [42](bugs/fixed/bug-42-slow-watcher-starves.md),
   [49](bugs/fixed/bug-49-lookups-behind-firewall.md), [72](bugs/fixed/bug-72-death-of-relay.md),
   [101](bugs/fixed/bug-101-holder-address.md), [115](bugs/fixed/bug-115-false-unknown-at-start.md),

@@ -47,3 +47,27 @@ On 8 real cores, with the relay in the failed rack, 1.05% were unknown before th
 
 The exchanges themselves remain, and need 7 core-seconds at 100 us per wake-up. On 4 real cores the takeover saturates the CPUs anyway: without the relay's failure, 2.6% of all answers
 were unknown, and 3.2% with `4ef5e91`. Only a move of the terms from one relay's log to the next would avoid the exchanges. That needs new safety rules, and was not built.
+
+## Locates in a retry storm
+
+Counting the state of each call at its timeout showed that [locates starved](../bugs/fixed/bug-971-questions-starve-locates.md). The runs are a shortened `retry-storm`, with half the surge for 22 s, on 6 cores
+of a busy machine, where an attempt cost its client 14 us. With the whole surge, no variant that was tried recovered there: the VM processes got CPU time for about 200,000 attempts a second.
+
+| Order of a call's locate | Unknown with a healthy holder, one run each | Answers a second in `overload-lookups` |
+| --- | --- | --- |
+| After all questions | 20% | 7,128 and 8,254 |
+| Before them | 8% | 389 |
+| In turn with them | 19% | 4,878 and 4,795 |
+| In turn, and no hedge while the locate is queued | 22% | Not run |
+| In turn, and first once the call is late, if answers are timely | 12% | 4,186 and 4,728 |
+| After them, and first once the call is late, if answers are timely (kept) | 16% | 7,433 and 7,597 |
+
+Three alternating pairs compare `880b39fd` with `523e9430`, which also sheds old requests and has the benchmark's cheaper load generator.
+
+| Build | Unknown with a healthy holder | The same outside the surge | Recovery after the surge |
+| --- | --- | --- | --- |
+| Before | 33, 41 and 42% | 25, 27 and 31% | Over 6 s in each |
+| After | 16, 22 and 16% | 0.004, 2.5 and 0.4% | 3, 6 and 3 s |
+
+The target of 2 s is missed. The returning rack saturates the CPUs 4 s before the end of the surge, and the retries from then on remain to be answered. No run lost a lease. The last one with the
+new build had one handover of 1.1 s, to a server that had just restarted; it was not traced.
