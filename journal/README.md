@@ -432,6 +432,7 @@ the history of expirations.
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
+- **A resumed liveness lease revived an ended term:** [941](bugs/fixed/bug-941-resumed-liveness-lease-revives-ended-term.md)
 - **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),

@@ -6,11 +6,11 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// Lease is a liveness lease between two lapses that may have been reported (F15). All terms of the owner share it.
+// Lease is a liveness lease from the end of one lapse to the start of the next. All terms of the owner share it.
 type Lease struct {
 	// epoch counts the leases of the Tracker. The first has 0, and is never valid.
 	epoch uint64
-	// lastLapse is the latest instant without a liveness lease before this one (F2).
+	// lastLapse is the latest instant without a liveness lease that may have been reported (F2, F15).
 	lastLapse clock.Instant
 	deadline  atomic.Int64
 }

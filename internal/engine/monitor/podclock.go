@@ -46,7 +46,7 @@ func (c *podClock) requestPhase(now clock.Instant) {
 	to := c.references[c.nextIndex]
 	c.nextIndex, c.requestAt = c.nextIndex+1, now.Add(timing.PodClockInterval)
 	batch := c.endpoint.BeginRequest(to.Address, wire.Header{Class: transport.ClassRenewal, Layer: wire.LayerLiveness, Receiver: wire.NodeID(to.ID), SentAt: now})
-	batch.Append(&wire.Entry{Kind: wire.KindBeacon})
+	batch.Append(&wire.Entry{Kind: wire.KindFixedBeacon})
 	batch.Finish()
 }
 

@@ -533,6 +533,7 @@ func TestTermAtBareMajoritySurvivesUnreportedLapse(t *testing.T) {
 		losses := []*testbed.Rule{p.Block(testbed.MatchTo(others[0]), isTermRequest), p.Block(testbed.MatchTo(others[1]), isTermRequest)}
 		p.held = p.holder.Hold(testbed.MakeVolume(1))
 		p.RunFor(time.Second)
+		formerValidity := p.held.Claim.GetValidity()
 		others[2].Host().Pause(false)
 		monitor.Host().Pause(false)
 		p.holder.Host().Pause(false)
@@ -540,10 +541,15 @@ func TestTermAtBareMajoritySurvivesUnreportedLapse(t *testing.T) {
 		for _, loss := range losses {
 			loss.Remove()
 		}
+		formerDeadline := formerValidity.GetDeadline()
 		monitor.Host().Resume()
 		p.holder.Host().Resume()
 		p.RunFor(10 * time.Millisecond)
 		p.expectUninterruptedTerm(5 * time.Second)
+		// Bug 941: a caller may have such a validity for a term that has ended in the lapse.
+		if deadline := formerValidity.GetDeadline(); deadline != formerDeadline {
+			t.Errorf("the validity from before the lapse has gained %s, expected a new epoch", deadline.Sub(formerDeadline))
+		}
 		if status := p.holder.GetStatus().Failover; status.Lapses != 1 || status.Fallbacks != 0 {
 			t.Errorf("got the status %+v, expected one lapse and no fallback", status)
 		}

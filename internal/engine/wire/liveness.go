@@ -11,7 +11,7 @@ import (
 // operators, a beacon's Handle counts the sender's lapses since its start, and its Counter the suspensions of its terms.
 // A reply's Counter is the time since the receiver's last slot, at which its beacons are to arrive, in microseconds.
 // Its header's Stamp has the monitor's incarnation, and the time from which it remembers its reports of the receiver (F15).
-// A monitor's beacon to another monitor asks only for that Counter, which is then the phase of their pod's slots.
+// A monitor's KindFixedBeacon to another monitor asks only for that Counter, which is then the phase of their pod's slots.
 const (
 	KindFixedBeacon Kind = iota + 48 // a KindBeacon of release d0ca6e42, whose monitors are safe only if Duration never changes (F14)
 	KindBeaconReply                  // grants the liveness lease for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
