@@ -47,7 +47,7 @@ func TestRemovingMoveRuleFailsTest(t *testing.T) {
 		newMutant("V5 unknown stays unknown", skipping, "outdated generation", "engine/acceptor/rebinding", "stored.GetKnown(change.previousCells[stored.cell]).IsSet && ", ""),
 		newMutant("V5 unknown in a new cell", skipping, "outdated generation", "engine/acceptor/generations", "paxoslease.UnknownProvenance + 1", "0"),
 		newMutant("V5 waiters follow", reuse, "is false after", "engine/acceptor/rebinding", "e.rebindWaiters(rebinding)", ""),
-		newMutant("V6 votes continue", "TestTermResumesAfterNetworkOutage", "lease lost", "engine/tokenfloor/keeper", "!hasVoted ||", "true || !hasVoted ||"),
+		newMutant("V6 votes continue", "TestTermSurvivesStallOfLargeRebinding", "the term of the moved volume has ended", "engine/tokenfloor/keeper", "!hasVoted ||", "true || !hasVoted ||"),
 		newKeeperMutant("V6 only for a voter", "!hasVoted ||", "false && !hasVoted || k.clusterMap == nil ||"),
 		newKeeperMutant("V6 only after the preceding map", " || m.Version != k.clusterMap.Version+1", ""),
 	})
