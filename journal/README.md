@@ -4,7 +4,7 @@ The [manual](../README.md) describes the product as it is. The journal records h
 or name tests that a later decision has replaced. [promises.md](promises.md) lists the promises, and [checks/](checks) has the
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
-[Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
+[Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits. [A later table](checks/where-the-time-goes-after-rack-slots.md) has the current design.
 [A starved host](checks/starved-host.md) traces the worst of them.
 
 [The testers of the fourth release and of its fixes](checks/bug-round-testers.md) list the untraced leads.
@@ -53,7 +53,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A timeout that follows the owner's delays](decisions/failover-adaptive-timeout.md)
 - [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
-- [Beacon slots](decisions/beacon-slots.md)
+- [Beacon slots](decisions/beacon-slots.md), and [one per rack](decisions/rack-slots.md)
 
 ### Lookups and handovers
 
