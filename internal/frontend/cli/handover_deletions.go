@@ -45,6 +45,8 @@ func (r *handoverReport) refuteDeletions(ctx context.Context, file inventory.Fil
 			listed, err = r.listDeletedInInventory(ctx, file)
 		}
 	}
+	r.mutex.Lock() // The progress is still being printed.
+	defer r.mutex.Unlock()
 	for _, key := range listed {
 		result := r.results[key]
 		result.Outcome = handover.OutcomeNoPrimary
