@@ -433,6 +433,7 @@ the history of expirations.
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
 - **A resumed liveness lease revived an ended term:** [941](bugs/fixed/bug-941-resumed-liveness-lease-revives-ended-term.md)
+- **A large watch ended its own process's leases:** [942](bugs/fixed/bug-942-large-watch-ends-own-leases.md)
 - **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
