@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
@@ -39,16 +40,22 @@ func (s *mapSource) checkVersions(ctx context.Context) {
 // queryUnlistedSeeds tells the seeds that the map lacks which version this server has. They get none of its datagrams, and a
 // recovery from an older map could otherwise give them the cells in which it holds leases (M7).
 func (s *mapSource) queryUnlistedSeeds(ctx context.Context) {
+	var schedule mapfetch.SeedSchedule
+	options := control.FetchOptions{
+		MaxReachedCount: mapfetch.MaxUnlistedSeedReachedCount,
+		OnReached:       func(seed string) { schedule.ObserveConnection(s.client.Now(), seed) },
+	}
 	for !s.client.keys.Load().IsReadOnly() {
-		if seeds := mapfetch.ListUnlistedSeeds(s.getMap(), *s.seeds.Load(), newRandom()); len(seeds) > 0 {
-			if clusterMap, err := s.fetch(ctx, seeds, 0); err == nil { // A retired seed is no fault.
+		nextQuery := time.After(mapfetch.SilentCellInterval) // A fetch that times out must not lengthen the interval.
+		if options.Addresses = schedule.ListDueSeeds(s.client.Now(), s.getMap(), *s.seeds.Load(), newRandom()); len(options.Addresses) > 0 {
+			if clusterMap, err := s.fetch(ctx, options); err == nil { // A retired seed is no fault.
 				_ = s.adoptMap(ctx, clusterMap) // It logs its error.
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(mapfetch.UnlistedSeedInterval):
+		case <-nextQuery:
 		}
 	}
 }

@@ -74,13 +74,13 @@ func newMapSource(client *Client) (*mapSource, error) {
 func (s *mapSource) loadFirstMap() (*placement.Map, error) {
 	config := &s.client.config
 	if config.MapFile == "" {
-		return s.fetch(context.Background(), s.listAddresses(), 0)
+		return s.fetch(context.Background(), s.planSearch(false))
 	}
 	clusterMap, fileError := s.loadMapFile()
 	if fileError == nil || len(config.Acceptors) == 0 {
 		return clusterMap, fileError
 	}
-	clusterMap, err := s.fetch(context.Background(), s.listAddresses(), 0)
+	clusterMap, err := s.fetch(context.Background(), s.planSearch(false))
 	if err != nil {
 		return nil, fmt.Errorf("%w; %w", fileError, err)
 	}
@@ -134,7 +134,7 @@ func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
 			return
 		case acceptor := <-s.announcers:
 			fetches.Go(func() {
-				err := s.update(ctx, []string{acceptor.String()}, 0) // The next announcement causes a retry.
+				err := s.update(ctx, control.FetchOptions{Addresses: []string{acceptor.String()}}) // The next announcement causes a retry.
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				s.policy.FinishDirectFetch(acceptor, err == nil)
@@ -161,15 +161,12 @@ func (s *mapSource) run(ctx context.Context) {
 		s.mutex.Lock()
 		done := s.nextSearchDone
 		s.nextSearchDone = make(chan struct{})
-		hasSilentCell, maxReachedCount := s.hasSilentCell, 0
-		if !s.hasRequest {
-			maxReachedCount = mapfetch.MaxSilentCellReachedCount
-		}
+		hasSilentCell, isLimited := s.hasSilentCell, !s.hasRequest
 		s.hasSilentCell, s.hasRequest = false, false
 		s.mutex.Unlock()
 		err := errFetchSuperseded
 		for errors.Is(err, errFetchSuperseded) {
-			err = s.update(ctx, s.listAddresses(), maxReachedCount)
+			err = s.update(ctx, s.planSearch(isLimited))
 		}
 		s.client.updateKeyError(err)
 		if hasSilentCell && errors.Is(err, control.ErrNoNewerMap) {
@@ -189,8 +186,8 @@ func (s *mapSource) run(ctx context.Context) {
 	}
 }
 
-// update adopts a newer map from addresses, and returns the error of the fetch.
-func (s *mapSource) update(ctx context.Context, addresses []string, maxReachedCount int) error {
+// update adopts a newer map from options.Addresses, and returns the error of the fetch.
+func (s *mapSource) update(ctx context.Context, options control.FetchOptions) error {
 	s.mutex.Lock()
 	versionContext := s.versionContext
 	s.mutex.Unlock()
@@ -198,7 +195,7 @@ func (s *mapSource) update(ctx context.Context, addresses []string, maxReachedCo
 	fetchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(versionContext, cancel)()
-	clusterMap, err := s.fetch(fetchContext, addresses, maxReachedCount)
+	clusterMap, err := s.fetch(fetchContext, options)
 	switch {
 	case err == nil:
 		if err = s.adoptMap(ctx, clusterMap); err != nil {
@@ -244,16 +241,21 @@ func newRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
 }
 
-func (s *mapSource) listAddresses() []string {
-	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, *s.seeds.Load(), newRandom())
+// planSearch returns the options of fetch for a search. isLimited tells that only a silent cell has caused it.
+func (s *mapSource) planSearch(isLimited bool) control.FetchOptions {
+	current, location, seeds := s.getMap(), s.client.config.Location, *s.seeds.Load()
+	if isLimited {
+		addresses := mapfetch.ListSilentCellAddresses(current, location, seeds, newRandom())
+		return control.FetchOptions{Addresses: addresses, MaxReachedCount: mapfetch.MaxSilentCellReachedCount}
+	}
+	return control.FetchOptions{Addresses: mapfetch.ListAddresses(current, location, seeds, newRandom())}
 }
 
-func (s *mapSource) fetch(ctx context.Context, addresses []string, maxReachedCount int) (*placement.Map, error) {
+// fetch completes options, which select the acceptors.
+func (s *mapSource) fetch(ctx context.Context, options control.FetchOptions) (*placement.Map, error) {
 	c := s.client
-	options := control.FetchOptions{
-		Addresses: addresses, PublicKey: s.publicKey, Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext,
-		Downloads: &s.downloads, IdleTimeout: mapfetch.Timeout, MaxReachedCount: maxReachedCount,
-	}
+	options.PublicKey, options.Keyring, options.DialContext = s.publicKey, c.keys.Load(), c.config.Harness.DialContext
+	options.Downloads, options.IdleTimeout = &s.downloads, mapfetch.Timeout
 	if current := s.getMap(); current != nil {
 		options.NewerThan = current.Version
 	}

@@ -46,7 +46,7 @@ func (c *Client) reportPaths(ctx context.Context) {
 		}
 		client := control.Client{Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext}
 		// The previous receiver goes first, so that the report replaces the previous one.
-		addresses := slices.Concat(receiver, slices.DeleteFunc(c.maps.listAddresses(), isRetired))
+		addresses := slices.Concat(receiver, slices.DeleteFunc(c.maps.planSearch(false).Addresses, isRetired))
 		for _, address := range addresses[:min(len(addresses), maxReportAttemptCount)] {
 			if client.SendPathReport(ctx, address, report) == nil {
 				receiver = []string{address}

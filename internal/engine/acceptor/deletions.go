@@ -31,6 +31,7 @@ func (e *Engine) DeleteVolumes(now clock.Instant, keys []placement.VolumeKey) er
 	for _, key := range keys {
 		if e.GetVolumeState(now, key) == VolumeIdle {
 			e.lookups.OnDeleted(key)
+			e.generations.setDeleted(key, true)
 		}
 	}
 	e.queueDeletions(now, keys)
@@ -57,6 +58,7 @@ func (e *Engine) advanceDeletions(now clock.Instant) clock.Instant {
 	for _, key := range batch.keys {
 		switch stored := e.generations.byKey.get(key); {
 		case !stored.Highest.IsSet || e.GetVolumeState(now, key) == VolumeRenewed:
+			e.generations.setDeleted(key, false)
 		case e.mayFreeGeneration(now, stored):
 			e.freeGeneration(key)
 		default:

@@ -24,6 +24,8 @@ type storedGeneration struct {
 	// keepUntil is when every delayed renewal with a lower generation has expired (R8).
 	keepUntil clock.Instant
 	cell      placement.CellID
+	// isDeleted is set while a deletion is pending. Recovery pages then omit the generation, because their reader may never learn of the deletion.
+	isDeleted bool
 }
 
 // generationTable holds the generations of the volumes that use them (G2). They outlive the records.
@@ -69,6 +71,13 @@ func (t *generationTable) set(key placement.VolumeKey, stored storedGeneration) 
 	t.cells[previous.cell].AddToDigests(previous.GenerationRecord, -keyHash)
 	t.cells[stored.cell].AddToDigests(stored.GenerationRecord, keyHash)
 	t.byKey.set(key, stored)
+}
+
+func (t *generationTable) setDeleted(key placement.VolumeKey, isDeleted bool) {
+	if stored := t.byKey.get(key); stored.Highest.IsSet {
+		stored.isDeleted = isDeleted
+		t.byKey.set(key, stored)
+	}
 }
 
 func (t *generationTable) remove(key placement.VolumeKey) {

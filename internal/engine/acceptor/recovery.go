@@ -30,7 +30,7 @@ func (e *Engine) ReadRecoveryPage(request wire.RecoveryRequest) wire.RecoveryPag
 		}
 	}
 	for key, stored := range generations.byKey.iteratePage(int(request.PageIndex)) {
-		if known := stored.GetKnown(generations.cells[stored.cell]); known.IsSet && isDifferent[stored.cell] {
+		if known := stored.GetKnown(generations.cells[stored.cell]); known.IsSet && isDifferent[stored.cell] && !stored.isDeleted {
 			page.AppendEntry(wire.RecoveryEntry{Key: key, Cell: stored.cell, Generation: known, Floor: floors.get(key)})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // fakeAcceptors enforce newest from adoptedAt on, and before that the preceding version. They have no records, except that the members of heldCell hold every key.
@@ -166,6 +168,41 @@ func TestDeletionKeepsVolumeThatIsAcquiredDuringCall(t *testing.T) {
 			requireIDs(t, file, acquired)
 		})
 	}
+}
+
+// checkKeptVolumeIsNotDeleted returns an error if the acceptors learn of the deletion of a volume that the call keeps.
+// A server acquires the volume once isAcquired returns true.
+func checkKeptVolumeIsNotDeleted(t *testing.T, isAcquired func(hasTemporaryFile, isSent bool) bool) error {
+	t.Helper()
+	file := newFile(t)
+	id := createVolume(t, file, "disk")
+	countFiles := func() int {
+		entries, _ := os.ReadDir(filepath.Dir(file.Path)) // After an error, the volume is not refused.
+		return len(entries)
+	}
+	initialFileCount := countFiles()
+	var isSent atomic.Bool
+	cluster := Cluster{scriptedAcceptors{
+		observedAcceptors: observedAcceptors{fakeAcceptors{newest: file.Map}, func() { isSent.Store(true) }},
+		isHeld:            func(placement.VolumeKey) bool { return isAcquired(countFiles() > initialFileCount, isSent.Load()) },
+	}, file.Map}
+	deletion, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{id})
+	if err != nil || !slices.Equal(deletion.Refused, []Finding{{id, StateInUse}}) {
+		t.Fatalf("DeleteVolumes = %+v, %v; expected a refusal with StateInUse", deletion, err)
+	}
+	if isSent.Load() {
+		return errors.New("the acceptors have learned of the deletion of the kept volume")
+	}
+	return nil
+}
+
+// Bug 988.
+func TestVolumeAcquiredDuringRewriteKeepsGeneration(t *testing.T) {
+	requireNoError(t, checkKeptVolumeIsNotDeleted(t, func(hasTemporaryFile, _ bool) bool { return hasTemporaryFile }))
+}
+
+func TestVolumeAcquiredWhileDeletionIsSentKeepsGeneration(t *testing.T) {
+	testenv.ExpectFailure(t, 988, checkKeptVolumeIsNotDeleted(t, func(_, isSent bool) bool { return isSent }))
 }
 
 // Bug 986.

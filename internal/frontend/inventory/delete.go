@@ -78,17 +78,18 @@ func (d *deleter) deleteVolumes(ctx context.Context, path string) error {
 		return err
 	}
 	defer unlock()
-	if err := d.selectIdleVolumes(ctx, false); err != nil {
-		return err
-	}
-	d.sendDeletions(ctx)
 	for len(d.ids) > 0 {
 		idleCount := len(d.ids)
 		replacement, removedCount, err := File{path, d.cluster.Map}.prepareRemoval(ctx, d.volumes)
 		if err != nil {
 			return err
 		}
+		// Nothing cancels a deletion at the acceptors, so it follows the slow rewrite.
 		if err = d.selectIdleVolumes(ctx, false); err == nil && len(d.ids) == idleCount {
+			d.sendDeletions(ctx)
+			err = d.selectIdleVolumes(ctx, false)
+		}
+		if err == nil && len(d.ids) == idleCount {
 			d.result.RemovedCount, d.result.UnlistedCount = removedCount, idleCount-removedCount
 			return replacement.Commit()
 		}

@@ -2,6 +2,7 @@ package mapfetch
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -42,7 +43,7 @@ func ListAddresses(current *placement.Map, location string, seeds []string, rand
 	addSample(len(seeds), len(seeds), func(index int) string { return seeds[index] })
 	for index, earlyCount := firstSeedIndex, 0; firstSeedIndex > 0 && index < len(addresses) && earlyCount < maxEarlySeedCount; index++ {
 		seed := addresses[index]
-		if !hasAddress(current, seed) {
+		if _, isListed := findMemberID(current, seed); !isListed {
 			earlyCount++
 			addresses = slices.Insert(slices.Delete(addresses, index, index+1), earlyCount, seed)
 		}
@@ -50,16 +51,23 @@ func ListAddresses(current *placement.Map, location string, seeds []string, rand
 	return addresses
 }
 
-// ListUnlistedSeeds returns a small random sample of the seeds that are no acceptors of current.
-func ListUnlistedSeeds(current *placement.Map, seeds []string, random *rand.Rand) (unlisted []string) {
-	for _, index := range random.Perm(len(seeds)) {
-		if len(unlisted) < maxEarlySeedCount && !hasAddress(current, seeds[index]) {
-			unlisted = append(unlisted, seeds[index])
+// ListSilentCellAddresses is ListAddresses for a search that reaches only MaxSilentCellReachedCount acceptors. The last of
+// those is in another pod, because hung acceptors accept connections, and would otherwise end every search in the same pod.
+func ListSilentCellAddresses(current *placement.Map, location string, seeds []string, random *rand.Rand) []string {
+	const lastIndex = MaxSilentCellReachedCount - 1
+	addresses, nearby := ListAddresses(current, location, seeds, random), current.ListNearbyAcceptors(location)
+	for index, address := range addresses {
+		if id, isListed := findMemberID(current, address); isListed && !slices.Contains(nearby, id) {
+			return slices.Insert(slices.Delete(addresses, index, index+1), min(index, lastIndex), address)
 		}
 	}
-	return unlisted
+	return addresses
 }
 
-func hasAddress(m *placement.Map, address string) bool {
-	return slices.ContainsFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == address })
+func findMemberID(m *placement.Map, address string) (id placement.MemberID, isListed bool) {
+	parsed, _ := netip.ParseAddrPort(address) // A host name gives the zero value, which no acceptor has.
+	if index := slices.IndexFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address == parsed }); index >= 0 {
+		return m.Acceptors[index].ID, true
+	}
+	return id, false
 }

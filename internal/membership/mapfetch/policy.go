@@ -20,11 +20,13 @@ const (
 	// a partition must not add TCP load to the whole fleet.
 	SilentCellInterval         = 5 * time.Second
 	informedSilentCellInterval = time.Minute
-	// UnlistedSeedInterval separates a server's fetches from the result of ListUnlistedSeeds.
+	// UnlistedSeedInterval separates a server's connections to one seed that its map lacks.
 	UnlistedSeedInterval = time.Minute
-	// MaxSilentCellReachedCount bounds the running acceptors that a search for a silent cell asks: a nearby one and the
-	// early seeds. The cell may only be overloaded, and a connection costs an acceptor as much as dozens of renewals.
-	MaxSilentCellReachedCount = 1 + maxEarlySeedCount
+	// MaxUnlistedSeedReachedCount bounds the running acceptors that one fetch from the result of SeedSchedule.ListDueSeeds asks.
+	MaxUnlistedSeedReachedCount = 2
+	// MaxSilentCellReachedCount bounds the running acceptors that a search for a silent cell asks: a nearby one, an early
+	// seed and a remote one. The cell may only be overloaded, and a connection costs an acceptor as much as dozens of renewals.
+	MaxSilentCellReachedCount = 3
 	// MaxDirectFetchCount bounds the concurrent direct fetches.
 	MaxDirectFetchCount = 16
 )

@@ -3,6 +3,7 @@ package control
 import (
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,28 +19,36 @@ type RequesterMap struct {
 	Version uint64 `json:"version"`
 }
 
-// requesterMapRecord has the recent RequesterMap with the highest version. The zero value is ready for use.
+type mapRequest struct {
+	RequesterMap
+	receivedAt time.Time
+}
+
+func (r mapRequest) isExpired() bool { return time.Since(r.receivedAt) > requesterMapLifetime }
+
+// requesterMapRecord finds the recent RequesterMap with the highest version. The zero value is ready for use.
 type requesterMapRecord struct {
-	mutex       sync.Mutex
-	newest      RequesterMap
-	requestedAt time.Time
+	mutex sync.Mutex
+	// requests has rising times and falling versions, so a lower version remains when a higher one expires.
+	requests []mapRequest
 }
 
 func (r *requesterMapRecord) observeRequest(request *http.Request, version uint64) {
+	host, _, _ := net.SplitHostPort(request.RemoteAddr) // The host only completes a message.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if version >= r.newest.Version || time.Since(r.requestedAt) > requesterMapLifetime {
-		host, _, _ := net.SplitHostPort(request.RemoteAddr) // The host only completes a message.
-		r.newest, r.requestedAt = RequesterMap{host, version}, time.Now()
-	}
+	r.requests = slices.DeleteFunc(r.requests, func(earlier mapRequest) bool { return earlier.Version <= version || earlier.isExpired() })
+	r.requests = append(r.requests, mapRequest{RequesterMap{host, version}, time.Now()})
 }
 
 // findNewerThan returns the zero value unless a recent request has named a version above version.
 func (r *requesterMapRecord) findNewerThan(version uint64) RequesterMap {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.newest.Version <= version || time.Since(r.requestedAt) > requesterMapLifetime {
-		return RequesterMap{}
+	for _, request := range r.requests {
+		if request.Version > version && !request.isExpired() {
+			return request.RequesterMap
+		}
 	}
-	return r.newest
+	return RequesterMap{}
 }

@@ -8,7 +8,7 @@
 - **Fix:** A search that only a silent cell has caused tries no further address once three have accepted a connection. Dead addresses do not count, so
   replaced acceptors are passed as before. `VersionChecker` and the calls that need a newer map still search in full.
 - **Test:** `TestFetchMapCountsOnlyRunningAcceptorsAsReached` covers the limit. Only real processes show the collapse, because the simulator charges nothing for TCP.
-- **Cost:** If the first three running acceptors are hung or outdated, the newer map comes with a later search or version check, 3 to 5 s later. Servers of `d0ca6e42` still search in full.
+- **Cost:** If the first three running acceptors are hung or outdated, the newer map comes with a later search or version check, 3 to 5 s later (see [bug 989](bug-989-limited-search-ends-in-hung-pod.md)). Servers of `d0ca6e42` still search in full.
 
 | Build | Leases lost | Unknown lookups 8 to 14 s later (%) |
 | --- | --- | --- |
