@@ -2,6 +2,7 @@ package agent
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,10 +16,43 @@ type admissionQueue chan struct{}
 
 func newAdmissionQueue() admissionQueue { return make(admissionQueue, admissionsPerRound) }
 
-// waitForTurn returns the time that the call has waited.
-func (q admissionQueue) waitForTurn() time.Duration {
+// admissionBacklog describes the calls of one connection that wait for admission. Their unread bodies can fill its
+// HTTP/2 flow-control window, and so hold up a Heartbeat on the same connection.
+type admissionBacklog struct {
+	callCount atomic.Int64
+	// admittedLateAt is the rawTime at which a call was last admitted after more than maxSessionSweepDelay.
+	admittedLateAt atomic.Int64
+}
+
+// findLastDelay returns the latest time at which the backlog can have held up a request, or 0.
+func (b *admissionBacklog) findLastDelay(now rawTime) rawTime {
+	switch {
+	case b == nil:
+		return 0
+	case b.callCount.Load() > 0:
+		return now
+	default:
+		return rawTime(b.admittedLateAt.Load())
+	}
+}
+
+// admitCall waits for the turn in queue of a call that belongs to backlog, and records the delays that it shows.
+func (t *table) admitCall(queue admissionQueue, backlog *admissionBacklog) {
+	backlog.callCount.Add(1)
+	defer backlog.callCount.Add(-1)
 	startedAt := time.Now()
+	if queue.waitForTurn() > maxSessionSweepDelay {
+		t.isOverloaded.Store(true)
+	}
+	if time.Since(startedAt) > maxSessionSweepDelay {
+		backlog.admittedLateAt.Store(int64(t.readRawTime()))
+	}
+}
+
+// waitForTurn returns the duration of the call's pass through the run queue. Every Heartbeat shares that delay, unlike the wait for a slot.
+func (q admissionQueue) waitForTurn() time.Duration {
 	q <- struct{}{}
+	startedAt := time.Now()
 	runtime.Gosched()
 	<-q
 	return time.Since(startedAt)

@@ -21,6 +21,7 @@ type peer struct {
 	socket     net.Conn
 	connection *connection
 	usage      *connectionUsage
+	backlog    admissionBacklog
 }
 
 // peerKey is the context key of a request's *peer.
@@ -105,17 +106,17 @@ func (e *endpoint) recordState(socket net.Conn, state http.ConnState) {
 }
 
 func (e *endpoint) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	usage := getPeer(request.Context()).usage
+	sender := getPeer(request.Context())
 	procedure := request.URL.Path
 	concernsLeases := procedure == voleasev1.AgentServiceAcquireProcedure || slices.Contains(leaseIDProcedures, procedure)
-	e.limiter.beginRequest(usage, concernsLeases)
-	defer e.limiter.endRequest(usage)
+	e.limiter.beginRequest(sender.usage, concernsLeases)
+	defer e.limiter.endRequest(sender.usage)
 	queue := e.otherCalls
 	if concernsLeases {
 		queue = e.leaseCalls
 	}
-	if procedure != voleasev1.AgentServiceHeartbeatProcedure && queue.waitForTurn() > maxSessionSweepDelay {
-		e.table.isOverloaded.Store(true)
+	if procedure != voleasev1.AgentServiceHeartbeatProcedure {
+		e.table.admitCall(queue, &sender.backlog)
 	}
 	e.handler.ServeHTTP(response, request)
 }

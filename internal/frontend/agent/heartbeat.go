@@ -41,7 +41,7 @@ func (a *Agent) Heartbeat(ctx context.Context, request *voleasev1.HeartbeatReque
 	if request.SessionId == 0 {
 		return nil, newArgumentError("session_id is 0, expected a random number")
 	}
-	s, delay, err := a.table.beginHeartbeat(request.SessionId)
+	s, delay, err := a.table.beginHeartbeat(request.SessionId, &getPeer(ctx).backlog)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
@@ -81,7 +81,7 @@ func (t *table) openSession(id uint64) (*session, error) {
 }
 
 // beginHeartbeat returns a delay that leaves the client time for another request before its deadline.
-func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
+func (t *table) beginHeartbeat(id uint64, backlog *admissionBacklog) (*session, time.Duration, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s, err := t.openSession(id)
@@ -89,6 +89,7 @@ func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
 		return nil, 0, err
 	}
 	s.runningCallCount++
+	s.backlog = backlog
 	return s, min(t.sessionTimeout.getInterval(), max(minKeepAliveDelay, s.deadline.Sub(t.liveness.Now())/3)), nil
 }
 
@@ -106,8 +107,9 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
 //
-// The timeouts begin anew after a lapse, a late sweep or a late admission. Each means a stall or an overload, which can have held up
+// The timeouts begin anew after a lapse, a late sweep or a long run queue. Each means a stall or an overload, which can have held up
 // the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
+// A wait for admission counts only for the sessions whose heartbeats use the same connection.
 func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -119,7 +121,7 @@ func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	}
 	delay = gracePeriod
 	for id, s := range t.sessions {
-		dueAt := min(max(s.answeredAt, t.sessionSweep.stalledAt)+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
+		dueAt := min(max(s.answeredAt, t.sessionSweep.stalledAt, s.backlog.findLastDelay(now))+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
 		switch {
 		case s.runningCallCount > 0:
 		case dueAt > now:

@@ -36,7 +36,9 @@ type session struct {
 	// supportingEpoch is an epoch of the agent's liveness lease whose deadlines support all promises, or 0.
 	supportingEpoch uint64
 	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
-	answeredAt       rawTime
+	answeredAt rawTime
+	// backlog belongs to the connection of the latest Heartbeat, and is nil before the first.
+	backlog          *admissionBacklog
 	runningCallCount int
 	isTimedOut       bool
 }

@@ -46,7 +46,7 @@ type table struct {
 	sessionTimeout sessionTimeout
 	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
 	sweepRequests chan struct{}
-	// isOverloaded tells the next sweep of the sessions that a call has waited long for its admission.
+	// isOverloaded tells the next sweep of the sessions that a call has waited long in the run queue.
 	isOverloaded atomic.Bool
 
 	// mutex is what every Heartbeat waits for, so loops over claims use iterateSlice or iterateMap.

@@ -3,7 +3,7 @@
 - **Found by:** a benchmark of a healthy session beside a busy client (a model).
 - **How it showed:** One client ran 10,000 concurrent lookups, on 4 cores that it shared with the agent and the acceptors. In one of two runs, another client's 500 leases ended with `REASON_EXPIRED`. An agent without `--failover-timeout` kept them in its one run.
 - **Cause:** The agent starts a goroutine for each request. Up to 3,100 were runnable, and one pass through the run queue took up to 245 ms. The event loop waits there, and a `Heartbeat` several times.
-- **Fix so far:** An `admissionQueue` admits 16 calls per round of the run queue, with a separate queue for the calls that concern leases and none for `Heartbeat`. The longest pass of a run fell from 245 ms to 73-117 ms. A late admission restarts the sessions' timeouts, as a late sweep does. Without that rule, one run lost its leases by a session timeout.
+- **Fix so far:** An `admissionQueue` admits 16 calls per round of the run queue, with a separate queue for the calls that concern leases and none for `Heartbeat`. The longest pass of a run fell from 245 ms to 73-117 ms. A long pass through the run queue restarts the sessions' timeouts, as a late sweep does ([bug 951](../fixed/bug-951-lookups-postpone-session-timeout.md)). Without such a rule, one run lost its leases by a session timeout.
 
   | 10,000 concurrent lookups, on a loaded host | Runs | Leases ended | Leases paused, without an end |
   | --- | --- | --- | --- |
