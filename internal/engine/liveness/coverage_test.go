@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -57,9 +58,16 @@ func TestFallbackShowsCoverageOnlyUntilHorizon(t *testing.T) {
 	f.runUntilState(StateFallback, time.Second)
 	sentAt := f.now
 	f.accept(s, wire.CoverageFallback, sentAt, 0, 1)
+	supportEnd := paxoslease.ComputeSupport(sentAt, hold)
 	f.requireDeadline(s, f.horizon)
+	for f.horizon < supportEnd {
+		if f.requireDeadline(s, f.horizon); f.horizon.Sub(f.now) > max(timeout, f.now.Sub(f.enteredAt)/3)+timing.HorizonStep {
+			t.Fatalf("the horizon is %s ahead after a fallback of %s", f.horizon.Sub(f.now), f.now.Sub(f.enteredAt))
+		}
+		f.runFor(timing.BeaconPeriod)
+	}
 	f.runFor(3 * hold)
-	f.requireDeadline(s, paxoslease.ComputeSupport(sentAt, hold))
+	f.requireDeadline(s, supportEnd)
 }
 
 // An acceptor of an earlier release echoes no coverage, and never expires records early.

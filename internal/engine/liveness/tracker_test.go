@@ -170,6 +170,17 @@ func (f *fixture) delayBeacon(delay time.Duration) {
 	f.runFor(millisecond)
 }
 
+func TestIsolatedPausesBeginNoHoldDown(t *testing.T) {
+	f := newFixture(t)
+	for range 20 {
+		f.pause(300 * millisecond)
+		f.runFor(4 * time.Second)
+	}
+	if status := f.GetStatus(f.now); status.State != StateMonitored || status.HoldDowns != 0 || f.getLastSent().entry.Duration != timeout {
+		t.Errorf("the status is %+v and the timeout %s, expected no hold-down and %s", status, f.getLastSent().entry.Duration, timeout)
+	}
+}
+
 func TestTimeoutFollowsDelays(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		delays          []time.Duration

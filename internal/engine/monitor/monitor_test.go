@@ -283,18 +283,20 @@ func (f *fixture) runHeldDownOwners(duration time.Duration, isHeldDown, isAlive 
 	}
 }
 
-// The owners of the racks 0 to 2 hold down, and owner 15 falls silent.
+// The owners of the racks 0 to 2 hold down, or none in the control, and owner 15 falls silent.
 func TestOverloadHoldsDownReports(t *testing.T) {
-	f := newFixture(t)
-	isHeldDown, isAlive := func(index int) bool { return index%10 < 3 }, func(index int) bool { return index != 15 }
-	f.runHeldDownOwners(3*time.Second, isHeldDown, selectAll)
-	if status := f.monitor.GetStatus(f.now); status.OverdueCount != 0 {
-		t.Errorf("%d owners are overdue, expected 0", status.OverdueCount)
+	for heldDownRackCount, expectedCount := range map[int]int{3: 0, 0: 1} {
+		f := newFixture(t)
+		isHeldDown, isAlive := func(index int) bool { return index%10 < heldDownRackCount }, func(index int) bool { return index != 15 }
+		f.runHeldDownOwners(12*time.Second, isHeldDown, selectAll) // It exceeds the retention of a silent owner.
+		if status := f.monitor.GetStatus(f.now); status.OverdueCount != 0 {
+			t.Errorf("%d owners are overdue, expected 0", status.OverdueCount)
+		}
+		f.runHeldDownOwners(3*time.Second, isHeldDown, isAlive)
+		f.requireLapseCount(expectedCount)
+		f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
+		f.requireLapseCount(1)
 	}
-	f.runHeldDownOwners(3*time.Second, isHeldDown, isAlive)
-	f.requireLapseCount(0)
-	f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
-	f.requireLapseCount(1)
 }
 
 func TestOwnerOfEarlierReleaseIsAnsweredAndReported(t *testing.T) {

@@ -304,6 +304,15 @@ func TestAbandonedTermMovesWithoutMonitor(t *testing.T) {
 }
 
 func TestLongFallbackGivesPlainTermsAndEnds(t *testing.T) {
+	t.Parallel()
+	// The first run shows that fast failover returns early, and the second that no later interruption follows.
+	for _, resumedTime := range []time.Duration{10 * time.Second, 21 * time.Second} {
+		t.Run(resumedTime.String(), func(t *testing.T) { testLongFallback(t, resumedTime) })
+	}
+}
+
+func testLongFallback(t *testing.T, resumedTime time.Duration) {
+	t.Helper()
 	runFailoverPairs(t, func(p *failoverPair) {
 		blocked := p.Block(testbed.MatchKind(wire.KindBeacon))
 		p.expectUninterruptedTerm(10 * time.Second)
@@ -311,7 +320,7 @@ func TestLongFallbackGivesPlainTermsAndEnds(t *testing.T) {
 		p.holder.Host().Pause(false)
 		p.expectUninterruptedTerm(3 * time.Second)
 		p.holder.Host().Resume()
-		p.expectUninterruptedTerm(10 * time.Second)
+		p.expectUninterruptedTerm(resumedTime)
 		p.holder.Stop()
 		p.expectTakeover(maxFailoverTime)
 	})
