@@ -33,6 +33,19 @@ events:
   - {at: 4, do: lookup_surge, volumes: all, x: 30, for: 14}
 `
 
+// shortSurgeScenario ends with a surge of factor 1, which excludes 2 s of recovery from UnknownShareOutsideSurges.
+const shortSurgeScenario = `schema: 1
+seed: 34
+duration_s: 10
+topology: {zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8, 8, 8, 8, 8]}]}], vms: 1200, acceptors_per_rack: 1}
+volumes: {count: 40000, skew: {sigma: 0.5, max_x_mean: 4}}
+lookups: {vm_per_s: 1200, retry: {after_ms: 20, backoff: 1, limit: 50}}
+events:
+  - {at: 1, do: link, from: all, to: all, loss: 0.05, for: 4}
+  - {at: 1, do: lookup_surge, volumes: all, x: 30, for: 4}
+  - {at: 5, do: lookup_surge, volumes: all, x: 1, for: 2}
+`
+
 // judgeOnSharedCores runs a scenario in which all nodes share coreCount cores, and requires mutual exclusion.
 func judgeOnSharedCores(t *testing.T, scenarioText string, coreCount float64) *checker.Report {
 	t.Helper()
@@ -70,4 +83,14 @@ func TestRetryStormOnSaturatedCoresKeepsPromises(t *testing.T) {
 	report := judgeOnSharedCores(t, smallRetryStormScenario, 0.16)
 	testenv.ExpectFailure(t, 58, requireZero("lost healthy leases", report.HealthyLeasesLost))
 	testenv.ExpectFailure(t, 58, requireZero("late grants", report.Violations[checker.GrantIn5s.String()]))
+}
+
+func TestLookupsRecoverAfterSurgeOnSaturatedCores(t *testing.T) {
+	t.Parallel()
+	const maxUnknownShare = 0.01 // It is 0.003 without the surge.
+	var err error
+	if share := *judgeOnSharedCores(t, shortSurgeScenario, 0.16).UnknownShareOutsideSurges; share > maxUnknownShare {
+		err = fmt.Errorf("the unknown share is %.3f outside the surge and the following 2 s, expected at most %g", share, maxUnknownShare)
+	}
+	testenv.ExpectFailure(t, 58, err)
 }

@@ -172,8 +172,11 @@ func TestClockOutsideModelBreaksExclusion(t *testing.T) {
 }
 
 func TestCPULimitStarvesRenewals(t *testing.T) {
-	result := judgeLayout(t, parseLayout(t, strings.Replace(tinyScenario, "count: 20", "count: 2000", 1)+
-		"timing: {lease_s: 1, renew_s: 0.3}\nevents: [{at: 1, do: cpu_limit, hosts: a/p0/r0, cores: 0.0001}]"))
+	control := strings.Replace(tinyScenario, "count: 20", "count: 2000", 1) + "timing: {lease_s: 1, renew_s: 0.3}\n"
+	if count := judgeLayout(t, parseLayout(t, control)).Report.TakeoverLagMs.Count; count != 0 {
+		t.Errorf("%d takeovers without a CPU limit, expected 0", count)
+	}
+	result := judgeLayout(t, parseLayout(t, control+"events: [{at: 1, do: cpu_limit, hosts: a/p0/r0, cores: 0.0001}]"))
 	if report := &result.Report; result.HasViolation() || report.TakeoverLagMs.Count == 0 {
 		t.Errorf("%d takeovers from a starved server and violations %v, expected some and none", report.TakeoverLagMs.Count, result.Violations)
 	}

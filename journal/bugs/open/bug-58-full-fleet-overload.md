@@ -15,4 +15,5 @@
 
 ## Still open: a retry storm that saturates the CPUs
 
-`TestRetryStormOnSaturatedCoresKeepsPromises` marks it.
+`TestRetryStormOnSaturatedCoresKeepsPromises` marks it. `TestLookupsRecoverAfterSurgeOnSaturatedCores` marks the slow recovery: on 0.16 simulated cores,
+74% of the answers outside a surge of 4 s and the following 2 s are unknown, against 0.3% without the surge. On 0.22 cores they recover in time.
