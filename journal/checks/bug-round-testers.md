@@ -30,9 +30,29 @@ on saturated CPUs, and judged nothing about the store, the inventory or the comm
 They also read each changed test. These were less strict, and were repaired: `requireAbort`, `TestChangeWaitsIfStandbyDoesNotReachNewMajority`, the rollback tests' restores into new files,
 `requireStale` and `requireYield` for such files, and P8's check under the race detector. `TestUnreadableSectorsAreReportedAndRestored` now expects damage per block instead of per sector, because the page cache fails whole blocks.
 
+## Testers of `880b39fd`, and of the changes for speed and overload
+
+| Part | Finds | Regressions | What held |
+| --- | --- | --- | --- |
+| The core at `880b39fd` | 942 | | Nine histories with 46,000 terms, six of them with processes of `d0ca6e42` |
+| Clients and replicas | 990 to 994 | | Six random runs of the store, and 5,823 successions through three agents |
+| The operator's tools | 980 to 986 | | An upgrade with operations at three mixed stages, and 14 interrupted rotations |
+| F14, F15 and the slots | | 941; a failover of 3.75 s after one pause of 5 s, and of 1.7 s after a monitor's restart | Six histories; an upgrade and a downgrade of the acceptors lost none of 400 leases. |
+| Bounded steps, lookups and pacing | | In 536 and 720 | Nine stress runs with up to 12,000 volumes under moves, three with `d0ca6e42` |
+| Fixes 990 to 994 | In 991 | In 990 and 991 | 84,000 writes under random faults and upgrades |
+| Fixes 930 and 980 to 986 | In 981 and 982 | In 930 and 980 | 181 moves and resizes with 61,860 stale attempts lost no generation. |
+
+No tester has checked the fixes of the last four rows' finds. The two slower failovers stay, as costs of F14.
+
+`TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
+
 ## Leads that nobody has traced
 
-- A stall of 3.5 s ends terms that are 4 s old, also with plain leases and in the release. None ended at an age of 8 s. This is probably bug 59.
+- In one of ten stress runs, a server exited during a move, without output. Three runs with its seed did not repeat that.
+- One history had 22 lookups that named an agent whose client was paused, for under 0.5 s. They look like unreported grants.
+- In the full fleet on 32 cores, single servers stay suspended for 2.7 s in some runs.
+- With starved acceptors, bursts of unknown lookups recur for up to 10 s. No marked test shows that.
+- One of three runs of `retry-storm` had a handover of 1.1 s to a server that had just restarted.
 - Servers that watch, with leases of 2 s, report "unknown" for healthy holders for up to 3.1 s, mostly during changes of the map.
 - Four terms expired in one history with mixed releases, during `map apply` with a dead ECMP path on an overloaded host.
 - Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
@@ -46,7 +66,10 @@ They also read each changed test. These were less strict, and were repaired: `re
 
 These come from reading alone:
 
-- The marks of deleted volumes survive a move away and back, so a drain could take a frozen volume for deleted.
+- Acceptors of `d0ca6e42` ignore `FlagIfLive`, so a suspended move may create a record there that delays the next holder. New monitors ignore the hold-down of such a server.
+- A session's timeout in the agent does not grow with F14.
+- `wait` touches no disk on an idle secondary, so a hung disk may count as current.
+- Acceptors enforce a map before it is synced, so a power loss of the whole site may leave servers ahead of them until a controller runs.
 - The controller's path evidence is not per cell, so one blocked process may delay the waves of cells that it does not use.
 - `key rotate` skips a listed acceptor that is not in the map yet. A member that lacks only UDP, or one in a crash loop, is never excluded.
 - A volume that keeps losing and regaining its holder never counts as frozen.
