@@ -4,7 +4,7 @@ The [manual](../README.md) describes the product as it is. The journal records h
 or name tests that a later decision has replaced. [promises.md](promises.md) lists the promises, and [checks/](checks) has the
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
-[Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
+[Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits. [A later table](checks/where-the-time-goes-after-rack-slots.md) has the current design.
 [A starved host](checks/starved-host.md) traces the worst of them.
 
 [The testers of the fourth release and of its fixes](checks/bug-round-testers.md) list the untraced leads.
@@ -53,7 +53,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A timeout that follows the owner's delays](decisions/failover-adaptive-timeout.md)
 - [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
-- [Beacon slots](decisions/beacon-slots.md)
+- [Beacon slots](decisions/beacon-slots.md), and [one per rack](decisions/rack-slots.md)
 
 ### Lookups and handovers
 
@@ -136,8 +136,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Saturated CPUs:** [53](bugs/open/bug-53-saturated-scheduler.md), [56](bugs/open/bug-56-rack-drain-overload.md),
   [58](bugs/open/bug-58-full-fleet-overload.md), [125](bugs/open/bug-125-full-agent-restart-is-late.md)
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
-  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md),
-  [543](bugs/open/bug-543-unreported-lapse-ends-new-terms.md)
+  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -159,12 +158,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [912](bugs/open/bug-912-changed-cell-without-map.md), [902](bugs/open/bug-902-rollback-within-term-overwrites-witness.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [907](bugs/open/bug-907-failed-write-to-hole.md)
-- **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
-  [721](bugs/open/bug-721-unreported-owner-stays-suspended.md),
-- **A slow node is given more work, or one step has no bound:** [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
-  [885](bugs/open/bug-885-hold-down-outlasts-load.md)
-- **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
-  [723](bugs/open/bug-723-large-move-ends-leases.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -433,6 +426,7 @@ the history of expirations.
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
 - **A resumed liveness lease revived an ended term:** [941](bugs/fixed/bug-941-resumed-liveness-lease-revives-ended-term.md)
+- **A large watch ended its own process's leases:** [942](bugs/fixed/bug-942-large-watch-ends-own-leases.md)
 - **An owner took every lapse for a reported one:** [543](bugs/fixed/bug-543-unreported-lapse-ends-new-terms.md)
 - **A change of the map or of a key waited for too much, or for too little:**
   [612](bugs/fixed/bug-612-failed-disks-during-change.md), [751](bugs/fixed/bug-751-move-needs-more-than-majority.md),
@@ -440,11 +434,9 @@ the history of expirations.
   [830](bugs/fixed/bug-830-path-report-stays-at-retired-acceptor.md),
   [864](bugs/fixed/bug-864-forced-rotation-spares-acceptor.md), [865](bugs/fixed/bug-865-repeated-rotation-deletes-used-key.md),
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
-  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md)
+  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
-  [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
-- **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),

@@ -542,7 +542,7 @@ func TestTermAtBareMajoritySurvivesUnreportedLapse(t *testing.T) {
 		losses := []*testbed.Rule{p.Block(testbed.MatchTo(others[0]), isTermRequest), p.Block(testbed.MatchTo(others[1]), isTermRequest)}
 		p.held = p.holder.Hold(testbed.MakeVolume(1))
 		p.RunFor(time.Second)
-		formerValidity := p.held.Claim.GetValidity()
+		formerValidity := p.held.GetValidity()
 		others[2].Host().Pause(false)
 		monitor.Host().Pause(false)
 		p.holder.Host().Pause(false)
