@@ -55,20 +55,6 @@ func TestFormerMembersKeepNoGenerationOfDeletedVolume(t *testing.T) {
 	c.RunUntilTrue("the first copy holds", 2*leaseDuration, firstCopy.IsHeld)
 }
 
-// Bug 973.
-func TestJoiningMembersRecoverNoGenerationOfDeletedVolume(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	v := c.startVolume(0)
-	v.primary.Stop()
-	v.secondary.Stop()
-	c.RunFor(2 * leaseDuration)
-	c.deleteVolume(0, v.ref)
-	c.moveVolume(1, v.ref)
-	firstCopy := c.AddServer("first copy").Acquire(v.ref, withGeneration(staleGeneration, true))
-	c.RunUntilTrue("the first copy holds", 2*leaseDuration, firstCopy.IsHeld)
-}
-
 // Bug 983.
 func TestDeletionMarkEndsWhenItsVolumeMoves(t *testing.T) {
 	t.Parallel()

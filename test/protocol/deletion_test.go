@@ -70,6 +70,33 @@ func TestDeletionOfVolumeInUseGrantsNothingToStaleCopy(t *testing.T) {
 	}
 }
 
+// Bug 973.
+func TestRecoveryPageOmitsGenerationWhileDeletionIsPending(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	requireListed := func(phase string, expected bool) {
+		t.Helper()
+		request := wire.RecoveryRequest{Cells: []wire.CellEpoch{{Cell: volume.Cell, Epoch: c.Map.Cells[volume.Cell].Epoch}}, Digests: []uint64{0}}
+		page, isListed := c.Acceptors[0].Engine.ReadRecoveryPage(request), false
+		for entry := range page.IterateEntries {
+			isListed = isListed || entry.Generation.IsSet
+		}
+		if isListed != expected {
+			t.Errorf("%s, the page lists the generation: %t, expected %t", phase, isListed, expected)
+		}
+	}
+	holder := c.holdNewVolume()
+	c.RunFor(renewInterval)
+	holder.Release()
+	c.RunFor(2 * leaseDuration)
+	requireListed("before the deletion", true)
+	c.deleteVolume(c.Acceptors)
+	requireListed("after the deletion", false)
+	c.requireSecondaryWins()
+	c.RunFor(3 * leaseDuration)
+	requireListed("after a holder has cancelled the deletion", true)
+}
+
 func TestVolumeStateFollowsHolderAndStandby(t *testing.T) {
 	t.Parallel()
 	c := newCellOfFive(t)
