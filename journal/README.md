@@ -149,6 +149,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
   [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
+- **No call cancels a deletion:** [988](bugs/open/bug-988-kept-volume-loses-generation.md)
+- **A restarted acceptor forgets the servers' versions:** [972](bugs/open/bug-972-recovery-after-acceptor-restart.md)
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
@@ -400,13 +402,13 @@ the history of expirations.
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
-  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md)
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
   [925](bugs/fixed/bug-925-deletion-ignores-stale-copy.md), [980](bugs/fixed/bug-980-deletion-uses-outdated-votes.md)
 - **A former member kept state of a volume:** [982](bugs/fixed/bug-982-former-members-keep-generation.md),
-  [983](bugs/fixed/bug-983-deletion-mark-survives-move.md)
+  [983](bugs/fixed/bug-983-deletion-mark-survives-move.md), [973](bugs/fixed/bug-973-deleted-generation-spreads.md)
 - **Success or a diagnosis was reported without evidence:** [707](bugs/fixed/bug-707-second-controller-hides-frozen-volumes.md),
   [708](bugs/fixed/bug-708-import-drops-column-or-fails-halfway.md),
   [709](bugs/fixed/bug-709-standby-minimum-token-is-outdated.md), [710](bugs/fixed/bug-710-current-copy-refuses-term.md),
@@ -437,6 +439,7 @@ the history of expirations.
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
+- **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),

@@ -14,5 +14,6 @@ lacks, at its start and then every minute. A record without expiry would need no
 
 **Test.** `TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers` and `TestServerReportsItsVersionToUnlistedSeed`.
 
-**Cost.** A recovery waits until each acceptor has run for 5 s. A server with retired seeds, or with host names as seeds, opens two connections a minute.
+**Cost.** A recovery waits until each acceptor has run for 5 s. A server with retired seeds, or with host names as seeds, opens two connections a minute
+([bug 987](bug-987-recovery-misses-informed-server.md) has changed that rate).
 A server that has not contacted any acceptor of the recovery stays unknown ([bug 822](../open/bug-822-false-recovery-statement.md)).
