@@ -158,7 +158,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
   [912](bugs/open/bug-912-changed-cell-without-map.md), [902](bugs/open/bug-902-rollback-within-term-overwrites-witness.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
-  [907](bugs/open/bug-907-failed-write-to-hole.md)
+  [907](bugs/open/bug-907-failed-write-to-hole.md), [998](bugs/open/bug-998-primary-with-outdated-placement.md),
+  [999](bugs/open/bug-999-outdated-checksum-without-tag.md)
 - **A slow node is given more work, or one step has no bound:** [720](bugs/open/bug-720-starved-host-collapses.md),
   [721](bugs/open/bug-721-unreported-owner-stays-suspended.md),
 - **A slow node is given more work, or one step has no bound:** [721](bugs/open/bug-721-unreported-owner-stays-suspended.md), [723](bugs/open/bug-723-large-move-ends-leases.md),
@@ -401,9 +402,10 @@ the history of expirations.
   [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
   [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
-  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md)
+  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md), [996](bugs/fixed/bug-996-untagged-sector-not-repaired.md)
 - **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
-  [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md)
+  [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md),
+  [995](bugs/fixed/bug-995-addition-succeeds-after-term.md), [997](bugs/fixed/bug-997-addition-harms-current-copy.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),

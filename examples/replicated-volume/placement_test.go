@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -73,6 +75,96 @@ func TestAddedCopyIsKnownToCopyThatWasDown(t *testing.T) {
 	if status := getStatus(1); !slices.Equal(status.Placement.Servers, f.addresses) {
 		t.Fatalf("a copy that can become primary has the placement %v, expected %v", status.Placement.Servers, f.addresses)
 	}
+}
+
+// blockPlacementUpdates has the effect of a full disk on the placement of the only copy on the server with index.
+func (f *testFleet) blockPlacementUpdates(t *testing.T, index int) {
+	runScript(t, f.directories[index], "cd volumes/*; mkdir placement.json.new")
+}
+
+// Bug 995. The term ends while the primary waits for the answer of copy 1.
+func TestAdditionContinuesAfterEndOfTerm(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	f.processes[1].Kill()
+	silentListener, err := net.Listen("tcp", f.addresses[1])
+	requireNoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- c.volume.AddCopy(newContext(t), f.addresses[2]) }()
+	testenv.WaitUntil(t, testTimeout, "the primary has stored the placement", func() bool {
+		status, _ := c.volume.GetStatus(newContext(t), f.addresses[0])
+		return len(status.Placement.Servers) == 3
+	})
+	stopProcess(t, f.processes[0])
+	requireNoError(t, silentListener.Close())
+	f.startServer(1)
+	requireNoError(t, <-result)
+	testenv.WaitUntil(t, testTimeout, "the next primary has the added copy in its placement", func() bool {
+		primaries := f.listPrimaries(f.addresses[1:]...)
+		return len(primaries) == 1 && slices.Equal(primaries[0].Placement.Servers, f.addresses)
+	})
+}
+
+// Bugs 995 and 997.
+func TestAdditionWaitsForCurrentCopyWithoutPlacement(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	f.blockPlacementUpdates(t, 1)
+	addition := testenv.StartProcess(t, f.buildCommand("add-copy", f.addresses[2], "--volume", c.volume.ID.String()))
+	addition.WaitForOutput("has not stored the placement", testTimeout)
+	var status store.Status
+	testenv.WaitUntil(t, testTimeout, "all copies are current", func() bool {
+		status, _ = c.volume.GetStatus(newContext(t), c.getPrimary().ServiceAddress)
+		return status.CurrentCopyCount == 3
+	})
+	removal := rpc.Message{Volume: c.volume.ID.String(), Token: c.getPrimary().Token, Placement: status.Placement}
+	removal.Placement.Servers = f.addresses[:2]
+	_, err := f.transport.Call(newContext(t), c.getPrimary().ServiceAddress, "set-placement", removal)
+	requireNoError(t, err)
+	requireFailure(t, addition, "a concurrent command has set the placement")
+}
+
+// Bug 997. The removal of copy 1 waits for copy 3, which is down.
+func TestAdditionKeepsRemovedCopyCurrent(t *testing.T) {
+	f := startTestFleet(t, 5)
+	c := f.createVolume(t, "volume", f.addresses[:3]...)
+	f.runCommand(c.volume, "add-copy", f.addresses[3])
+	f.runCommand(c.volume, "wait")
+	f.processes[3].Kill()
+	c.writeValue("one", 0)
+	primary := c.getPrimary()
+	status, err := c.volume.GetStatus(newContext(t), primary.ServiceAddress)
+	requireNoError(t, err)
+	status.Placement.Servers = slices.Delete(status.Placement.Servers, 1, 2)
+	_, err = f.transport.Call(newContext(t), primary.ServiceAddress, "set-placement", rpc.Message{Volume: c.volume.ID.String(), Token: primary.Token, Placement: status.Placement})
+	requireNoError(t, err)
+	f.runCommand(c.volume, "add-copy", f.addresses[4])
+	f.processes[1].Kill()
+	f.startServer(1)
+	testenv.WaitUntil(t, testTimeout, "the removed copy is open again", func() bool {
+		status, _ := c.volume.GetStatus(newContext(t), f.addresses[1])
+		return len(status.Members) > 0
+	})
+}
+
+// Bugs 997 and 998.
+func TestReturningCopyThatCannotStorePlacementBecomesCurrent(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	f.processes[1].Kill()
+	f.blockPlacementUpdates(t, 1)
+	f.runCommand(c.volume, "add-copy", f.addresses[2])
+	f.startServer(1)
+	var status store.Status
+	testenv.WaitUntil(t, testTimeout, "the restarted copy is a member", func() bool {
+		status, _ = c.volume.GetStatus(newContext(t), f.addresses[1])
+		return len(status.Members) == 3
+	})
+	var err error
+	if !slices.Equal(status.Placement.Servers, f.addresses) {
+		err = errors.New("a copy that can become primary lacks the placement")
+	}
+	testenv.ExpectFailure(t, 998, err)
 }
 
 // Bug 762.

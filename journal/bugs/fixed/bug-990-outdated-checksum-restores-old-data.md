@@ -6,4 +6,4 @@
 - **Fix:** Each commit also writes a 32-bit tag of the checksum to another block of the file, within the same sync. `Restore` replaces readable data only if the tags confirm the checksums. Otherwise the read fails until a current copy or a write repairs the sector.
 - **Rejected:** To restore only unreadable sectors needs no new state, but loses the repair of bug 188 after a restart (`TestUnreadableBlockOfSoleCopyIsRepaired`). A tag in an unsynced file would return to its old value in a power loss.
 - **Test:** `TestOutdatedChecksumDoesNotAdmitOldData` in `datafile`, with a mutant.
-- **Cost:** One more block in the last sync of a write, and 0.8% of the space. A sector that was imported, or last written by an earlier release, has no tag, so only a provably current copy repairs its mismatch. Two faults of one sector still pass: an outdated checksum with an outdated tag, or with unreadable data.
+- **Cost:** One more block in the last sync of a write, and 0.8% of the space. [996](bug-996-untagged-sector-not-repaired.md) changed the rule for a sector without a tag. Two faults of one sector still pass: an outdated checksum with an outdated tag, or with unreadable data.

@@ -80,6 +80,7 @@ func (v Volume) Create(ctx context.Context, size int64, servers []string) error 
 // AddCopy makes the primary fill a new copy on server. WaitForCopies waits until that is current. So does AddCopy while
 // another copy is down, because that one could become primary without knowing the new copy.
 func (v Volume) AddCopy(ctx context.Context, server string) error {
+	var added rpc.Placement // It is the last one that this call has tried to store with server.
 	return v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
 		status, err := v.GetStatus(ctx, primary.ServiceAddress)
 		if err != nil {
@@ -87,6 +88,9 @@ func (v Volume) AddCopy(ctx context.Context, server string) error {
 		}
 		argument := rpc.Message{Token: primary.Token, Server: server, Placement: status.Placement}
 		if servers := status.Placement.Servers; !slices.Contains(servers, server) {
+			if added.Servers != nil && status.Placement.Version.Compare(added.Version) > 0 {
+				return fmt.Errorf("%w: a concurrent command has set the placement to %v, without %s", rpc.ErrInvalidRequest, servers, server)
+			}
 			if len(servers) > maxCopyCount {
 				return fmt.Errorf("%w: the volume has %d copies; remove one first", rpc.ErrInvalidRequest, len(servers))
 			}
@@ -94,6 +98,9 @@ func (v Volume) AddCopy(ctx context.Context, server string) error {
 			if _, err := v.callServer(ctx, server, "open-copy", argument); err != nil {
 				return fmt.Errorf("%w: %w", rpc.ErrInvalidRequest, err) // A mistyped address must not enter the placement.
 			}
+			added = rpc.Placement{Version: status.Placement.Version.Next(primary.Token), Servers: argument.Placement.Servers}
+		} else {
+			added = status.Placement
 		}
 		_, err = v.callServer(ctx, primary.ServiceAddress, "set-placement", argument)
 		return err

@@ -48,7 +48,7 @@ func (f *File) hasOnlyZeros(size int64) (bool, error) {
 			return false, err
 		}
 		chunk := buffer[:min(int64(len(buffer)), size-offset)]
-		if _, err := io.ReadFull(io.NewSectionReader(f.data, offset, size), chunk); err != nil || bytes.Count(chunk, []byte{0}) < len(chunk) {
+		if _, err := io.ReadFull(io.NewSectionReader(f.data, offset, size), chunk); err != nil || !isZero(chunk) {
 			return false, err
 		}
 	}

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // faultyDevice injects disk faults.
@@ -168,6 +171,48 @@ func TestOutdatedChecksumDoesNotAdmitOldData(t *testing.T) {
 		for _, f := range []*File{f, loadFile(t, directory)} {
 			requireError(t, f.Restore(requireDamage(t, f, 0, 1), fillSectors("a")), ErrChecksum.Error())
 		}
+	}
+}
+
+// Bugs 996 and 999. An earlier release has written no tags.
+func TestSectorWithoutTagIsRestoredAndScrubAddsTag(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, errors.Join(f.Write(fillSectors("ab"), 0), f.checksums.file.Truncate(getEntryOffset(f.Size()))))
+	_, err := f.data.WriteAt([]byte("x"), 0)
+	requireNoError(t, errors.Join(err, f.Restore(requireDamage(t, f, 0, 1), fillSectors("a"))))
+	requireNoError(t, f.Verify(make([]byte, 2*SectorSize), 0))
+	restoreOldData := func() error {
+		requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors("o")), SectorSize))
+		return f.Restore(requireDamage(t, f, 1, 1), fillSectors("o"))
+	}
+	requireError(t, restoreOldData(), ErrChecksum.Error())
+	requireNoError(t, f.checksums.file.Truncate(getEntryOffset(f.Size())))
+	if err = nil; restoreOldData() == nil {
+		err = errors.New("an outdated checksum without a tag has admitted old data")
+	}
+	testenv.ExpectFailure(t, 999, err)
+}
+
+// Bug 997.
+func TestAlmostFullDiskGetsNoNewTag(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, f.Write(fillSectors("a"), 0))
+	f.minFreeSize = math.MaxUint64
+	requireNoError(t, errors.Join(f.Write(fillSectors("b"), 0), f.Write(fillSectors("c"), SectorSize)))
+	expected := append(encodeTags(computeEntries(fillSectors("b"))), make([]byte, tagSize)...)
+	if stored, err := f.readTags(2, 0); err != nil || !bytes.Equal(stored, expected) {
+		t.Fatalf("the tags are %x (error: %v), expected %x", stored, err, expected)
+	}
+}
+
+// Bug 996.
+func TestScrubReplacesUnreadableTags(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, f.Write(fillSectors("a"), 0))
+	f.checksums.file = &faultyDevice{device: f.checksums.file, unreadableSectors: map[int64]bool{f.getTagOffset(0) / SectorSize: true}}
+	requireNoError(t, f.Verify(make([]byte, SectorSize), 0))
+	if !f.hasMatchingTags(computeEntries(fillSectors("a")), 0) {
+		t.Fatal("the tag of sector 0 is unreadable or wrong after a scrub")
 	}
 }
 

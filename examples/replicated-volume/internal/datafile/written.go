@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 )
 
 // The entry of a sector that was never written is a hole, which looks like a zeroed entry. A bitmap of the written sectors, after
@@ -91,5 +92,8 @@ func (f *File) Verify(buffer []byte, offset int64) error {
 	defer f.writeMutex.Unlock()
 	entries, err := f.checksums.readEntries(len(buffer), offset)
 	f.checksums.markWritten(entries, offset)
+	if slices.ContainsFunc(entries, func(e entry) bool { return e != entry{} }) { // The tags of unwritten data stay a hole.
+		f.updateTags(entries, offset)
+	}
 	return err
 }

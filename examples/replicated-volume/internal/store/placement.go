@@ -152,6 +152,9 @@ func (c *volumeCopy) updatePlacement(ctx context.Context, change func(rpc.Placem
 	if count := len(next.Servers); count == 0 || count > 1+replica.MaxPeerCount {
 		return current, fmt.Errorf("%w: the volume would have %d copies, expected 1 to %d", rpc.ErrInvalidRequest, count, 1+replica.MaxPeerCount)
 	}
+	if peers := c.listPeers(next); len(peers) > replica.MaxPeerCount { // A removed copy could not be opened with that file.
+		return current, fmt.Errorf("this copy would have the peers %v, expected at most %d", peers, replica.MaxPeerCount)
+	}
 	if err := c.placement.store(next); err != nil {
 		return current, err
 	}
@@ -159,12 +162,9 @@ func (c *volumeCopy) updatePlacement(ctx context.Context, change func(rpc.Placem
 	return next, c.local.SetPeers(c.listPeers(next)...)
 }
 
-// adoptPlacement stores the primary's placement if that is newer. Otherwise it waits for no update.
-func (c *volumeCopy) adoptPlacement(ctx context.Context, placement rpc.Placement) (err error) {
-	if c.placement.path != "" && isNewer(placement, c.placement.get()) {
-		_, err = c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return placement })
-	}
-	return err
+// isUnanswered reports whether err, from exchangePlacement, means that the server is unreachable or that its disk hangs.
+func isUnanswered(err error) bool {
+	return errors.Is(err, rpc.ErrNoResponse) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // exchangePlacement leaves this copy and the one on server with the newer of their placements. It creates that copy if

@@ -95,28 +95,34 @@ func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message
 	if err == nil && !slices.Equal(placement.Servers, argument.Placement.Servers) {
 		err = fmt.Errorf("a concurrent change has set the placement to %v", placement.Servers)
 	}
+	exchangeErrors := map[string]error{}
 	for _, server := range c.listPeers(placement) {
-		_ = c.exchangePlacement(ctx, server) // pollPeers repeats it.
+		if err := c.exchangePlacement(ctx, server); err != nil { // pollPeers repeats it.
+			exchangeErrors[server] = err
+		}
 	}
-	if err == nil && argument.Server != "" {
-		err = c.commitPlacement(ctx, term, argument.Server)
+	if err == nil && argument.Server != "" && len(exchangeErrors) > 0 {
+		err = c.excludePeers(ctx, term, exchangeErrors, argument.Server)
+	}
+	if err == nil && argument.Server != "" && isNewer(c.placement.get(), placement) {
+		err = errors.New("the placement has changed")
 	}
 	return rpc.Message{Placement: placement}, err
 }
 
-// commitPlacement sends the placement in an empty write, unless all peers have it. A copy that misses the write is stale, and gets
-// the placement with its resynchronization. The copy on addedServer must be current first, or this one could be left alone.
-func (c *volumeCopy) commitPlacement(ctx context.Context, term *replica.Term, addedServer string) error {
+// excludePeers makes the copies on the servers in exchangeErrors stale, with an empty write that skips them. They get the placement
+// before their resynchronization. The copy on addedServer must be current first, or this one could be left alone. A current
+// copy that has answered with an error, as for a full disk, stays current, and the call fails.
+func (c *volumeCopy) excludePeers(ctx context.Context, term *replica.Term, exchangeErrors map[string]error, addedServer string) error {
 	peers := c.local.GetStatus().Peers
-	index := slices.IndexFunc(peers, func(peer replica.PeerStatus) bool { return !c.placement.isConfirmed(peer.Server) })
-	if index < 0 {
-		return nil
+	isCurrent := func(server string) bool {
+		return server == c.server.address ||
+			slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.Server == server && peer.State == replica.PeerCurrent })
 	}
-	isAddedCopyCurrent := func(peer replica.PeerStatus) bool {
-		return peer.Server == addedServer && peer.State == replica.PeerCurrent
-	}
-	if addedServer != c.server.address && !slices.ContainsFunc(peers, isAddedCopyCurrent) {
-		return fmt.Errorf("%s has not stored the placement, and the copy on %s is not current yet", peers[index].Server, addedServer)
+	for server, err := range exchangeErrors {
+		if !isCurrent(addedServer) || server == addedServer || isCurrent(server) && !isUnanswered(err) {
+			return fmt.Errorf("%s has not stored the placement: %s", server, err.Error()) // Its error class is not that of this call.
+		}
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
@@ -124,7 +130,10 @@ func (c *volumeCopy) commitPlacement(ctx context.Context, term *replica.Term, ad
 		return err
 	}
 	return term.Write(ctx, c.session, replica.Extent{}, func() error { return nil }, func(ctx context.Context, session replica.Session) error {
-		return c.sendMirrorWrite(ctx, rpc.Message{Session: session, Placement: c.placement.get()})
+		if exchangeErrors[session.Server] != nil && !c.placement.isConfirmed(session.Server) {
+			return errors.New("the copy has not stored the placement")
+		}
+		return c.sendMirrorWrite(ctx, rpc.Message{Session: session})
 	})
 }
 

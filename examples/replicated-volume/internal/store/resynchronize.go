@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,14 @@ const (
 
 // resynchronizePeer copies the chunks of extents whose hashes differ.
 func (c *volumeCopy) resynchronizePeer(ctx context.Context, session replica.Session, extents []replica.Extent) error {
+	// The copy may become primary afterward. One that cannot store the placement is still needed for the data.
+	if slices.Contains(c.placement.get().Servers, session.Server) && !c.placement.isConfirmed(session.Server) {
+		if err := c.exchangePlacement(ctx, session.Server); isUnanswered(err) {
+			return err
+		}
+	}
 	size := c.data.Size()
-	begin := rpc.Message{Session: session, Placement: c.placement.get()}
+	begin := rpc.Message{Session: session}
 	if isComplete := len(extents) > 0 && extents[0].Offset == 0 && extents[0].Size >= size; isComplete {
 		begin.Size = size
 	}

@@ -37,18 +37,12 @@ func (s *server) serveHostCall(ctx context.Context, argument rpc.Message) (resul
 	return result, err
 }
 
-func (c *volumeCopy) serveMirrorWrite(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
-	if err := c.adoptPlacement(ctx, argument.Placement); err != nil {
-		return rpc.Message{}, err
-	}
+func (c *volumeCopy) serveMirrorWrite(_ context.Context, argument rpc.Message) (rpc.Message, error) {
 	return rpc.Message{}, c.local.ApplyWrite(argument.Session, func() error { return c.data.Write(argument.Data, argument.Offset) })
 }
 
 // serveBeginResynchronization gets a size only if the whole volume will be compared, because a change of size loses the data.
-func (c *volumeCopy) serveBeginResynchronization(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
-	if err := c.adoptPlacement(ctx, argument.Placement); err != nil {
-		return rpc.Message{}, err
-	}
+func (c *volumeCopy) serveBeginResynchronization(_ context.Context, argument rpc.Message) (rpc.Message, error) {
 	currentSize := c.data.Size()
 	size := cmp.Or(argument.Size, currentSize)
 	if size > 0 && size == currentSize { // After ApplyWrite, a copy that has only lost power could not be promoted.

@@ -1,0 +1,8 @@
+# Bug 998: a copy that cannot store the placement can become primary
+
+- **Found by:** a developer (a model), in the fix of [997](../fixed/bug-997-addition-harms-current-copy.md). `d0ca6e42` has it too.
+- **How it shows:** A copy of the example store misses an `add-copy`, and is current with the old placement. It has returned with a full disk, or an interrupted `remove-copy` has removed it.
+  If it becomes primary, the next change of the placement can drop the added copy, as in [991](../fixed/bug-991-removal-undoes-added-copy.md). No acknowledged write is lost.
+- **Cause:** Package `replica` decides which copies can become primary, and does not know the placement.
+- **Why it stays:** To keep such a copy stale costs redundancy, which was bug 997. A fix must store the placement with the replica set.
+- **Test:** `TestReturningCopyThatCannotStorePlacementBecomesCurrent` in the example, which is expected to fail.
