@@ -79,6 +79,7 @@ func TestAddedCopyIsKnownToCopyThatWasDown(t *testing.T) {
 
 // blockPlacementUpdates has the effect of a full disk on the placement of the only copy on the server with index.
 func (f *testFleet) blockPlacementUpdates(t *testing.T, index int) {
+	t.Helper()
 	runScript(t, f.directories[index], "cd volumes/*; mkdir placement.json.new")
 }
 
