@@ -40,7 +40,19 @@ stall briefly in that burst, and must not yield. Each figure is one run.
 | Each stall of 50 ms counts as a lease backlog, which yields about 1 s longer | 0, 1.2; 0, 0.8; 0, 0.8 | 11.6 |
 | Yield for twice the stall | 0, 2.8 | 0.01 |
 | Yield for the stall's square over 50 ms, at most 2 s | 2,973, 31 | 5.1 |
-| Like a backlog, but only a stall of 200 ms begins it, and those of 50 ms prolong it (chosen) | 0, 0.6; 0, 0.5 | 0.31 |
+| Like a backlog, but only a stall of 200 ms begins it, and those of 50 ms prolong it | 0, 0.6; 0, 0.5 | 0.31 |
 
-The fourth row shows that the margin is thin at 1.5 times the need. The chosen rule recovered 4 and 8 s after the trigger. A slow holder still gets more
+The fourth row shows that the margin is thin at 1.5 times the need. The last rule recovered 4 and 8 s after the trigger. A slow holder still gets more
 questions than a healthy one, because a missed round makes all its watchers ask it.
+
+## Which short stalls prolong an overload
+
+Rare short stalls must end it ([bug 952](../bugs/fixed/bug-952-rare-stalls-prolong-yielding.md)). Each pair of figures is one run of the probe of bug 720, on a shared machine.
+
+| A stall of 50 ms prolongs it | Starved servers: leases lost, unknown lookups (%) | Longest delay of a watch in bug 952 (s) |
+| --- | --- | --- |
+| Within a renewal interval of the overload | 0, 0.6; 0, 2.5; 0, 1.9; 0, 0.7 | 6.1 |
+| Within a renewal interval of a stall of 200 ms | 0, 0.8 | Not measured; it yields for up to 4 s |
+| Within four times its own duration of the overload (chosen) | **18,131, 56**; 0, 4.2; 0, 0.6; 0, 0.6; 0, 0.7 | 0.1 |
+
+In the failed run, other work left the unlimited CPUs only 5 to 12% idle; the other runs had 20% or more. Its seed passed when it was repeated. The first rule was not measured at that load.

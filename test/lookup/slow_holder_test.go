@@ -91,3 +91,27 @@ func TestShortStallDoesNotDelayWatches(t *testing.T) {
 	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxBurstStall, true)
 	c.waitForAllAnswers(watchAll(c.b, claims), "a", 3*timing.MaxTimelyStall)
 }
+
+// Bug 952.
+func TestOnlyFrequentShortStallsProlongYielding(t *testing.T) {
+	const shortStall = 2 * timing.MaxTimelyStall
+	for period, isYieldExpected := range map[time.Duration]bool{2 * shortStall: true, time.Second: false} {
+		c := newRelayedCell(t)
+		var holders []*testbed.Server
+		for index := range 8 {
+			holders = append(holders, c.addWatchedServer(2+index))
+		}
+		c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxBurstStall+timing.MaxTimelyStall, true)
+		for range 5 * time.Second / period {
+			c.RunFor(period)
+			c.b.Engine.ObserveStall(c.b.Host().Now(), shortStall, true)
+		}
+		questions := c.Capture(from(c.b), withKind(wire.KindConfirm))
+		for index := range holders {
+			c.b.Watch(testbed.MakeVolume(2 + index))
+		}
+		if c.RunFor(timing.MinLossTimeout / 2); (len(questions.Packets) < len(holders)) != isYieldExpected {
+			t.Errorf("with a stall every %s, b has asked %d of %d holders at once", period, len(questions.Packets), len(holders))
+		}
+	}
+}
