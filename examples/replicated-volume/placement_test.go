@@ -83,27 +83,38 @@ func (f *testFleet) blockPlacementUpdates(t *testing.T, index int) {
 	runScript(t, f.directories[index], "cd volumes/*; mkdir placement.json.new")
 }
 
-// Bug 995. The term ends while the primary waits for the answer of copy 1.
-func TestAdditionContinuesAfterEndOfTerm(t *testing.T) {
-	f := startTestFleet(t, 3)
-	c := f.createVolume(t, "volume", f.addresses[:2]...)
-	f.processes[1].Kill()
-	silentListener, err := net.Listen("tcp", f.addresses[1])
+// Bug 995. The term ends while the primary waits for the answer of copy 2.
+func TestAdditionFailsAfterEndOfTerm(t *testing.T) {
+	f := startTestFleet(t, 4)
+	c := f.createVolume(t, "volume", f.addresses[:3]...)
+	f.processes[2].Kill()
+	termContext, endTerm := context.WithCancel(t.Context())
+	defer endTerm()
+	mux := http.NewServeMux()
+	mux.Handle("POST /start-copy", rpc.Method(func(context.Context, rpc.Message) (rpc.Message, error) {
+		<-termContext.Done()
+		return rpc.Message{}, errors.New("the placement is not stored")
+	}).WithHeartbeats())
+	listener, err := net.Listen("tcp", f.addresses[2])
 	requireNoError(t, err)
-	result := make(chan error, 1)
-	go func() { result <- c.volume.AddCopy(newContext(t), f.addresses[2]) }()
-	testenv.WaitUntil(t, testTimeout, "the primary has stored the placement", func() bool {
-		status, _ := c.volume.GetStatus(newContext(t), f.addresses[0])
-		return len(status.Placement.Servers) == 3
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: mux, ReadHeaderTimeout: testTimeout}}
+	server.Start()
+	t.Cleanup(server.Close)
+	addition := rpc.Message{Volume: c.volume.ID.String(), Token: c.getPrimary().Token, Server: f.addresses[3], Placement: rpc.Placement{Servers: f.addresses}}
+	ctx, result := newContext(t), make(chan error, 1)
+	go func() {
+		_, err := f.transport.Call(ctx, f.addresses[0], "set-placement", addition)
+		result <- err
+	}()
+	testenv.WaitUntil(t, testTimeout, "copy 1 has stored the placement", func() bool {
+		status, _ := c.volume.GetStatus(ctx, f.addresses[1])
+		return len(status.Placement.Servers) == 4
 	})
-	stopProcess(t, f.processes[0])
-	requireNoError(t, silentListener.Close())
-	f.startServer(1)
-	requireNoError(t, <-result)
-	testenv.WaitUntil(t, testTimeout, "the next primary has the added copy in its placement", func() bool {
-		primaries := f.listPrimaries(f.addresses[1:]...)
-		return len(primaries) == 1 && slices.Equal(primaries[0].Placement.Servers, f.addresses)
-	})
+	f.runCommand(c.volume, "transfer", f.addresses[1])
+	endTerm()
+	if err := <-result; err == nil {
+		t.Fatal("set-placement has succeeded, expected an error because copy 2 lacks the placement")
+	}
 }
 
 // Bugs 995 and 997.
