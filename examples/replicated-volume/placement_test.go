@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
@@ -85,7 +86,8 @@ func (f *testFleet) blockPlacementUpdates(t *testing.T, index int) {
 
 // Bug 995. The term ends while the primary waits for the answer of copy 2.
 func TestAdditionFailsAfterEndOfTerm(t *testing.T) {
-	f := startTestFleet(t, 4)
+	t.Parallel()
+	f := startFleet(t, 4, 4*time.Second, "--peer-timeout", "5s", "--failover-timeout", "0", "--disk-timeout", "1m") // It limits start-copy.
 	c := f.createVolume(t, "volume", f.addresses[:3]...)
 	f.processes[2].Kill()
 	termContext, endTerm := context.WithCancel(t.Context())
