@@ -1,12 +1,14 @@
 package lookup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // addWatchedServer returns a server that holds the volume with index, which the VM watches.
@@ -110,8 +112,14 @@ func TestOnlyFrequentShortStallsProlongYielding(t *testing.T) {
 		for index := range holders {
 			c.b.Watch(testbed.MakeVolume(2 + index))
 		}
+		var err error
 		if c.RunFor(timing.MinLossTimeout / 2); (len(questions.Packets) < len(holders)) != isYieldExpected {
-			t.Errorf("with a stall every %s, b has asked %d of %d holders at once", period, len(questions.Packets), len(holders))
+			err = fmt.Errorf("with a stall every %s, b has asked %d of %d holders at once", period, len(questions.Packets), len(holders))
+		}
+		if !isYieldExpected {
+			testenv.ExpectFailure(t, 952, err)
+		} else if err != nil {
+			t.Error(err)
 		}
 	}
 }

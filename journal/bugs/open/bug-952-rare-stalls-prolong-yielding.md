@@ -1,0 +1,8 @@
+# Bug 952: a short stall once per second delays a server's watches without end (open)
+
+- **Found by:** an independent tester (a model), as a regression of the fix of bug 720.
+- **How it showed:** A server with one lease and 2,000 watches paused for 250 ms, and then for 100 ms every second. It reported 1,655 new holders more than 1 s late, the last after 6.1 s.
+- **Cause:** Each stall of 50 ms within a renewal interval of an overload prolonged it, and watches yield for up to 1 s after each.
+- **Tried:** In `d05e4244`, a short stall prolonged an overload only within four times its own duration. The longest delay was then 0.1 s. It was withdrawn,
+  because starved servers then lost leases ([the runs](../../decisions/load-shedding.md#which-short-stalls-prolong-an-overload)).
+- **Test:** `TestOnlyFrequentShortStallsProlongYielding` marks it.
