@@ -36,7 +36,8 @@ Each pair of rows ran alternately, with the same three seeds. No run lost a heal
 With 16 slots a monitor woke up for nearly every beacon, which cost a core, a third of those that are spare. The slots alone thus gained nothing there. A single slot would wake a whole pod at once, and was not tried.
 
 Six later runs of `2b56f9e4`, on a host that withheld 11 to 84 CPU seconds from each, had 2,930, 2,437, 3,424, 2,592, 2,190 and 2,833 ms, with 4.8-4.9 and 15.8-16.7 cores. None lost a healthy lease.
-The second was overloaded again 3 s after the fault, with 164,734 suspended volume-seconds and two handovers of over 1 s.
+The second was overloaded again 3 s after the fault, with 164,734 suspended volume-seconds and two handovers of over 1 s. [Five more](advance-question.md) had 3.0 to 3.9 s, and one lost a healthy lease.
+The build of the table's last row needed 3.0 s or more on that host too, so its 1.7 s holds only on a quiet one.
 
 ## What remains
 
