@@ -5,8 +5,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // All leases expire in a partition of every rack, and the servers then share the links of five acceptors.
@@ -39,8 +37,10 @@ func TestReelectionOnNarrowLinksKeepsNewLeases(t *testing.T) {
 	}
 }
 
-// The smallest windows of 80 servers overflow the queues, so a late grant can miss all its renewals. About half of all histories lose none.
+// The smallest windows of 80 servers overflow the queues, so a late grant can miss all its renewals. With other seeds, that still costs leases (bug 57).
 func TestReelectionBehindOverflowingQueuesKeepsNewLeases(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectIntermittentFailure(t, 57, checkNarrowReelection(t, 16, 12_000, 500))
+	if err := checkNarrowReelection(t, 16, 12_000, 500); err != nil {
+		t.Error(err)
+	}
 }
