@@ -8,3 +8,12 @@
   Waiting for a minute prolongs every recovery.
 - **What a fix needs:** A cheap datagram with the version, which an acceptor without a map can verify.
 - **Test:** `TestRestartedSeedIsDueBeforeRecovery` marks it.
+
+## Two further cases
+
+An independent tester (a model) showed both on real processes, with two primaries for 5 of 5 volumes. They have no test of their own, and no fix has been tried.
+
+- The new acceptors start with the backup's keyring from before a rotation, and get the current one under a minute before the recovery, or never (4 of 4 runs).
+  `limitReachedAddresses` counts a TCP connection as delivered, although its authentication has failed. Only an authenticated answer should count.
+- A server has told spare acceptors the backup's version, and the pod is added and the old one lost within a minute (2 of 2 runs, with leases of 2 s).
+  `SeedSchedule.dueAt` ignores the version. A new version should make every seed due.

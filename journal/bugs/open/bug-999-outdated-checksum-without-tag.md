@@ -6,3 +6,5 @@
 - **Cause:** Without a tag, damaged data and an outdated checksum leave equal files.
 - **Why it stays:** To refuse the repair leaves damaged sectors unreadable, which was bug 996.
 - **Test:** `TestSectorWithoutTagIsRestoredAndScrubAddsTag` in the example's `datafile`, which is expected to fail.
+- **After a full disk:** An independent tester (a model) got old data back in 3 of 3 runs after the disk had space again. Nothing schedules a scrub then, so those sectors
+  lack their tags until a restart, a rewrite or the weekly scrub. `f8f392df` gave an I/O error. A scrub when space returns has not been tried.
