@@ -3,6 +3,9 @@ package volease
 import (
 	"context"
 	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
@@ -37,25 +40,42 @@ func (s *mapSource) checkVersions(ctx context.Context) {
 	}
 }
 
-// queryUnlistedSeeds tells the seeds that the map lacks which version this server has. They get none of its datagrams, and a
-// recovery from an older map could otherwise give them the cells in which it holds leases (M7).
-func (s *mapSource) queryUnlistedSeeds(ctx context.Context) {
-	var schedule mapfetch.SeedSchedule
-	options := control.FetchOptions{
-		MaxReachedCount: mapfetch.MaxUnlistedSeedReachedCount,
-		OnReached:       func(seed string) { schedule.ObserveConnection(s.client.Now(), seed) },
-	}
-	for !s.client.keys.Load().IsReadOnly() {
-		nextQuery := time.After(mapfetch.SilentCellInterval) // A fetch that times out must not lengthen the interval.
-		if options.Addresses = schedule.ListDueSeeds(s.client.Now(), s.getMap(), *s.seeds.Load(), newRandom()); len(options.Addresses) > 0 {
-			if clusterMap, err := s.fetch(ctx, options); err == nil { // A retired seed is no fault.
-				_ = s.adoptMap(ctx, clusterMap) // It logs its error.
-			}
+// reportVersions tells the seeds that the map lacks which version this server has. They get none of its datagrams, and a
+// recovery from an older map could otherwise give them the cells in which it holds leases (M7). No round depends on an
+// earlier one, so every interval is complete, whatever has changed on either side.
+func (s *mapSource) reportVersions(ctx context.Context) {
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	for ticks := time.Tick(mapfetch.VersionReportInterval); !s.client.keys.Load().IsReadOnly(); {
+		for _, seed := range *s.seeds.Load() {
+			reports.Go(func() { s.reportVersion(ctx, seed) })
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-nextQuery:
+		case <-ticks:
 		}
 	}
+}
+
+// reportVersion calls each address of seed that the map lacks, so the host name of a listed acceptor causes no connection.
+func (s *mapSource) reportVersion(ctx context.Context, seed string) {
+	current := s.getMap()
+	client := control.Client{Keyring: s.client.keys.Load(), DialContext: s.client.config.Harness.DialContext}
+	unlisted := slices.DeleteFunc(resolveSeed(ctx, seed), func(address string) bool { return mapfetch.IsListed(current, address) })
+	control.CallEach(unlisted, func(address string) (struct{}, error) {
+		return struct{}{}, client.ReportVersion(ctx, address, current.Version) // A retired seed is no fault.
+	})
+}
+
+// resolveSeed returns nil if the host of seed has no address.
+func resolveSeed(ctx context.Context, seed string) (addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, mapfetch.Timeout)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(seed) // A malformed seed gives an empty host, which has no address.
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host)
+	for _, ip := range ips {
+		addresses = append(addresses, net.JoinHostPort(ip, port))
+	}
+	return addresses
 }

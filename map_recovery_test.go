@@ -64,7 +64,7 @@ func (f *replacementFixture) prepareNewTopology() placement.Topology {
 	topology := placement.Topology{Timing: f.files.Map.Timing}
 	for index := range 3 {
 		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
-			Name: fmt.Sprint("new-", index), Address: testenv.FindFreeAddress(f.t), Location: fmt.Sprint("a/p0/r", index),
+			Name: fmt.Sprint("replacement-", index), Address: testenv.FindFreeAddress(f.t), Location: fmt.Sprint("a/p0/r", index),
 		})
 	}
 	_, err := bootstrap.AddAcceptorFiles(f.ctx, f.files.Directory, f.loadSettings(bootstrap.ServerFile).ClusterPublicKey, topology)
@@ -117,26 +117,58 @@ func TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers(t *testing.T) {
 	f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
 	topology := f.prepareNewTopology()
 	f.startDialingAcceptors(topology.Acceptors, nil)
-	f.openServer("s1", func(settings *volease.Config) {
-		settings.MapFile, settings.Acceptors = serverMapFile, []string{topology.Acceptors[0].Address.String()}
-	})
+	f.openServerWithSeed("s1", serverMapFile, topology.Acceptors[0])
 	_, err := f.recoverWithoutSurvivor(topology)
 	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
 }
 
-// Bug 981. The server's own acceptors answer it, so it has no other reason to request a map.
-func TestServerReportsItsVersionToUnlistedSeed(t *testing.T) {
-	f := newReplacementFixture(t)
-	expected, seed := f.denyServer("retired").Version, f.prepareNewTopology().Acceptors[0]
-	f.startDialingAcceptors([]placement.Acceptor{seed}, makePartitionedDial(nil))
-	f.acquire(f.openServer("s1", func(settings *volease.Config) {
-		settings.MapFile, settings.Acceptors = f.copyMapFile(), []string{seed.Address.String()}
-	}))
-	seed.ID = placement.ComputeMemberID(seed.Name, seed.Address)
-	f.waitUntil("the seed reports the version of s1", func() bool {
-		status, _ := control.Client{Keyring: f.files.Operator.Keyring}.GetStatus(f.ctx, seed)
-		return status.RequesterMap.Version == expected
+// restoreBackupBesideLaterPod gives the admin host a backup whose acceptors are all stopped, while their successors run.
+// It returns the paths of the current map and of another copy of the backup.
+func (f *replacementFixture) restoreBackupBesideLaterPod() (currentMapFile, backup string) {
+	backup = f.copyMapFile()
+	restored := f.copyMapFile()
+	f.replaceAcceptors()
+	currentMapFile = f.copyMapFile()
+	f.stopOldAcceptors()
+	f.requireError("Rename", os.Rename(restored, f.files.Operator.MapFile), nil)
+	return currentMapFile, backup
+}
+
+// openServerWithSeed starts a server with mapFile, whose only seed is acceptor.
+func (f *replacementFixture) openServerWithSeed(name, mapFile string, acceptor placement.Acceptor) *volease.Client {
+	return f.openServer(name, func(settings *volease.Config) {
+		settings.MapFile, settings.Acceptors = mapFile, []string{acceptor.Address.String()}
 	})
+}
+
+// Bug 972. Neither the later pod nor its server knows the new addresses.
+func TestRecoveryWithoutSurvivorRefusesUnconfirmedMap(t *testing.T) {
+	f := newReplacementFixture(t)
+	currentMapFile, _ := f.restoreBackupBesideLaterPod()
+	f.acquire(f.openServer("s1", func(settings *volease.Config) { settings.MapFile = currentMapFile }))
+	topology := f.prepareNewTopology()
+	f.startDialingAcceptors(topology.Acceptors, nil)
+	_, err := f.recoverWithoutSurvivor(topology)
+	f.requireError("RecoverFromBackup", err, operator.ErrUnconfirmedMap)
+}
+
+// Bugs 981, 987 and 972. The later pod answers s1, so s1 has no other reason to call its seed. s2 confirms the backup.
+func TestRecoveryHearsServerAfterRestartOfNewAcceptors(t *testing.T) {
+	f := newReplacementFixture(t)
+	currentMapFile, backup := f.restoreBackupBesideLaterPod()
+	topology := f.prepareNewTopology()
+	nodes, seed := f.startAcceptors(topology.Acceptors), topology.Acceptors[0]
+	f.acquire(f.openServerWithSeed("s1", currentMapFile, seed))
+	seed.ID = placement.ComputeMemberID(seed.Name, seed.Address)
+	f.waitUntil("the seed has the version of s1", func() bool {
+		status, _ := control.Client{Keyring: f.files.Operator.Keyring}.GetStatus(f.ctx, seed)
+		return status.RequesterMap.Version == f.newMap.Version
+	})
+	f.stopNodes(nodes)
+	f.startDialingAcceptors(topology.Acceptors, nil)
+	f.openServerWithSeed("s2", backup, seed)
+	_, err := f.recoverWithoutSurvivor(topology)
+	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
 }
 
 // Bug 750.
@@ -151,6 +183,7 @@ func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
 	f.stopOldAcceptors()
 	_, err = f.recoverWithoutSurvivor(f.files.Map.GetTopology())
 	f.requireError("the recovery with the previous topology", err, controller.ErrNoReplacement)
+	server := f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0])
 	result, err := f.recoverWithoutSurvivor(topology)
 	if err != nil || result.LostCellCount > 0 {
 		t.Fatalf("the recovery has left %d cells without a majority, with the error %v", result.LostCellCount, err)
@@ -159,7 +192,7 @@ func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
 	if err != nil || len(result.Map.Acceptors) != len(topology.Acceptors) {
 		t.Fatalf("Apply returned %+v and the error %v, expected only the new acceptors", result, err)
 	}
-	f.acquire(f.openServer("s1", func(settings *volease.Config) { settings.MapFile = f.copyMapFile() }))
+	f.acquire(server)
 }
 
 // checkSingleHolder returns an error if both servers get the volume. The first has the map at staleMapFile, and reaches only the first acceptors.
@@ -201,6 +234,7 @@ func TestRecoveryOfPartitionedAcceptorsGivesNoSecondHolder(t *testing.T) {
 	topology := f.prepareNewTopology()
 	f.files.Operator.DialContext = makePartitionedDial(topology.Acceptors)
 	f.startDialingAcceptors(topology.Acceptors, f.files.Operator.DialContext)
+	f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0])
 	_, err := f.recoverWithoutSurvivor(topology)
 	f.requireError("RecoverFromBackup", err, nil)
 	testenv.ExpectFailure(t, 822, f.checkSingleHolder(staleMapFile))

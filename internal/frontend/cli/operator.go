@@ -104,6 +104,9 @@ func explainMapError(err error) error {
 		return fmt.Errorf("%w; if those state directories are lost for good, see \"volease cluster recover --help\"", err)
 	case errors.Is(err, operator.ErrOutdatedMap):
 		return fmt.Errorf("%w; copy the map_file of that server over this host's, and repeat the command. If it has none, stop that server, and wait 2 minutes", err)
+	case errors.Is(err, operator.ErrUnconfirmedMap):
+		return fmt.Errorf("%w, so this host's map may be outdated; put their addresses under \"acceptors\" in the configuration file of every storage server, "+
+			"make sure that its volease process runs and has their keyring, and repeat the command", err)
 	case errors.Is(err, controller.ErrNotLost):
 		return newUsageError("--lost: %w", err)
 	case errors.Is(err, operator.ErrOutdatedTopology):

@@ -61,17 +61,17 @@ func (c *Controller) migrateLegacyMap(v *view) error {
 // Recovery is an operator's statement, with what it needs if the enrolled directories are no majority.
 type Recovery struct {
 	Lost []placement.MemberID
-	// CheckServers, if set, returns an error if the acceptors of m know of a server with a map above version, which they have just received.
-	CheckServers func(m *placement.Map, version uint64) error
+	// CheckServers, if set, returns an error unless the servers' reports to voters permit a successor of m, which voters have just received.
+	CheckServers func(m *placement.Map, voters []placement.Acceptor) error
 	// LoadTopology, if set, gives the acceptors that replace the listed ones if all of those are lost.
 	LoadTopology func() (placement.Topology, error)
 }
 
-func (r Recovery) checkServers(m *placement.Map, version uint64) error {
+func (r Recovery) checkServers(m *placement.Map, voters []placement.Acceptor) error {
 	if r.CheckServers == nil {
 		return nil
 	}
-	return r.CheckServers(m, version)
+	return r.CheckServers(m, voters)
 }
 
 // DeclareLost is Recover for a caller whose map is the newest.
@@ -107,7 +107,7 @@ func (c *Controller) Recover(recovery Recovery) error {
 			if len(others) == 0 {
 				return c.replaceAllAcceptors(v, lost, recovery)
 			}
-			if err := recovery.checkServers(v.m, v.m.Version); err != nil {
+			if err := recovery.checkServers(v.m, others); err != nil {
 				return err
 			}
 			return c.commitUnanimously(v, lost)
@@ -215,7 +215,7 @@ func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, rec
 	if err := replaced.requireStopped(lost); err != nil {
 		return err
 	}
-	if err := recovery.checkServers(declared, v.m.Version); err != nil {
+	if err := recovery.checkServers(v.m, added); err != nil {
 		return err
 	}
 	directories := replaced.listDirectories()

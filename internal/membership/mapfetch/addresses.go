@@ -43,7 +43,7 @@ func ListAddresses(current *placement.Map, location string, seeds []string, rand
 	addSample(len(seeds), len(seeds), func(index int) string { return seeds[index] })
 	for index, earlyCount := firstSeedIndex, 0; firstSeedIndex > 0 && index < len(addresses) && earlyCount < maxEarlySeedCount; index++ {
 		seed := addresses[index]
-		if _, isListed := findMemberID(current, seed); !isListed {
+		if !IsListed(current, seed) {
 			earlyCount++
 			addresses = slices.Insert(slices.Delete(addresses, index, index+1), earlyCount, seed)
 		}
@@ -51,23 +51,34 @@ func ListAddresses(current *placement.Map, location string, seeds []string, rand
 	return addresses
 }
 
-// ListSilentCellAddresses is ListAddresses for a search that reaches only MaxSilentCellReachedCount acceptors. The last of
-// those is in another pod, because hung acceptors accept connections, and would otherwise end every search in the same pod.
+// ListSilentCellAddresses is ListAddresses for a search that reaches only MaxSilentCellReachedCount acceptors. The pods take
+// turns, and the seeds that the map lacks count as one pod. Hung acceptors accept connections, and would otherwise end every
+// search in the same pod.
 func ListSilentCellAddresses(current *placement.Map, location string, seeds []string, random *rand.Rand) []string {
-	const lastIndex = MaxSilentCellReachedCount - 1
-	addresses, nearby := ListAddresses(current, location, seeds, random), current.ListNearbyAcceptors(location)
-	for index, address := range addresses {
-		if id, isListed := findMemberID(current, address); isListed && !slices.Contains(nearby, id) {
-			return slices.Insert(slices.Delete(addresses, index, index+1), min(index, lastIndex), address)
+	addresses := ListAddresses(current, location, seeds, random)
+	turnByAddress, countByPod := map[string]int{}, map[string]int{}
+	for _, address := range addresses {
+		pod := "/" // No pod has this name.
+		if acceptor, isListed := findAcceptor(current, address); isListed {
+			pod = placement.GetPod(acceptor.Location)
 		}
+		turnByAddress[address] = countByPod[pod]
+		countByPod[pod]++
 	}
+	slices.SortStableFunc(addresses, func(a, b string) int { return turnByAddress[a] - turnByAddress[b] })
 	return addresses
 }
 
-func findMemberID(m *placement.Map, address string) (id placement.MemberID, isListed bool) {
+// IsListed reports whether an acceptor of m has address. It is false for a host name.
+func IsListed(m *placement.Map, address string) bool {
+	_, isListed := findAcceptor(m, address)
+	return isListed
+}
+
+func findAcceptor(m *placement.Map, address string) (acceptor placement.Acceptor, isListed bool) {
 	parsed, _ := netip.ParseAddrPort(address) // A host name gives the zero value, which no acceptor has.
 	if index := slices.IndexFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address == parsed }); index >= 0 {
-		return m.Acceptors[index].ID, true
+		return m.Acceptors[index], true
 	}
-	return id, false
+	return acceptor, false
 }

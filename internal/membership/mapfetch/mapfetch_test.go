@@ -11,7 +11,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestRequestsDuringSearchCauseOneMoreSearch(t *testing.T) {
@@ -94,45 +93,25 @@ func buildMapOfTenPods(t *testing.T) *placement.Map {
 	return current
 }
 
-// Bug 989.
-func TestLimitedSearchReachesOwnPodAndAnotherPod(t *testing.T) {
+// Bugs 989 and 1000. Any pod may be hung or dead, so none gets a second turn before the others have had one.
+func TestLimitedSearchAsksPodsInTurns(t *testing.T) {
 	current, random := buildMapOfTenPods(t), rand.New(rand.NewPCG(1, 2))
 	for _, seeds := range [][]string{nil, {"a.example:7000", "b.example:7000"}} {
 		for range 50 {
-			addresses := ListSilentCellAddresses(current, "p3/r0", seeds, random)[:MaxSilentCellReachedCount]
-			isInOtherPod := strings.HasPrefix(addresses[2], "10.0.") && !strings.HasPrefix(addresses[2], "10.0.3.")
-			if !strings.HasPrefix(addresses[0], "10.0.3.") || slices.Contains(seeds, addresses[1]) != (seeds != nil) || !isInOtherPod {
-				t.Fatalf("addresses = %v, expected one in 10.0.3.0/24, one of %v if any, and one in another pod", addresses, seeds)
+			addresses := ListSilentCellAddresses(current, "p3/r0", seeds, random)
+			var pods []string
+			for _, address := range addresses {
+				acceptor, _ := findAcceptor(current, address)
+				pod, _, _ := strings.Cut(acceptor.Location, "/")
+				pods = append(pods, pod)
+			}
+			distinctPods := slices.Compact(slices.Sorted(slices.Values(pods)))
+			firstTurn := slices.Sorted(slices.Values(pods[:len(distinctPods)]))
+			if pods[0] != "p3" || slices.Contains(seeds, addresses[1]) != (seeds != nil) || !slices.Equal(firstTurn, distinctPods) {
+				t.Fatalf("addresses = %v, expected one in 10.0.3.0/24, one of %v if any, and then one of each other pod", addresses, seeds)
 			}
 		}
 	}
-}
-
-// Bug 987.
-func TestUnlistedSeedIsDueUntilItAcceptsConnection(t *testing.T) {
-	current, random := buildMapOfTenPods(t), rand.New(rand.NewPCG(1, 2))
-	seeds := []string{"a.example:7000", "b.example:7000", "c.example:7000", "d.example:7000"}
-	var schedule SeedSchedule
-	schedule.ListDueSeeds(0, current, seeds, random)
-	schedule.ObserveConnection(0, seeds[0])
-	for elapsed, expected := range map[time.Duration][]string{SilentCellInterval: seeds[1:], UnlistedSeedInterval: seeds} {
-		if due := slices.Sorted(slices.Values(schedule.ListDueSeeds(clock.Instant(elapsed), current, seeds, random))); !slices.Equal(due, expected) {
-			t.Errorf("after %v, the due seeds are %v, expected %v", elapsed, due, expected)
-		}
-	}
-}
-
-// The seed restarts after the connection, and a recovery trusts its empty record after SilentCellInterval.
-func TestRestartedSeedIsDueBeforeRecovery(t *testing.T) {
-	current := buildMapOfTenPods(t)
-	seeds := []string{"a.example:7000"}
-	var schedule SeedSchedule
-	schedule.ObserveConnection(0, seeds[0])
-	var err error
-	if due := schedule.ListDueSeeds(clock.Instant(SilentCellInterval), current, seeds, rand.New(rand.NewPCG(1, 2))); len(due) < len(seeds) {
-		err = fmt.Errorf("the due seeds are %v, expected %v", due, seeds)
-	}
-	testenv.ExpectFailure(t, 972, err)
 }
 
 func TestSearchAsksOwnPodAndUnknownSeedFirst(t *testing.T) {

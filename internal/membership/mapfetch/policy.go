@@ -20,10 +20,9 @@ const (
 	// a partition must not add TCP load to the whole fleet.
 	SilentCellInterval         = 5 * time.Second
 	informedSilentCellInterval = time.Minute
-	// UnlistedSeedInterval separates a server's connections to one seed that its map lacks.
-	UnlistedSeedInterval = time.Minute
-	// MaxUnlistedSeedReachedCount bounds the running acceptors that one fetch from the result of SeedSchedule.ListDueSeeds asks.
-	MaxUnlistedSeedReachedCount = 2
+	// VersionReportInterval separates a server's version reports to each seed that its map lacks. A recovery listens
+	// for SilentCellInterval, which also leaves a server the time to notice new seeds.
+	VersionReportInterval = 3 * time.Second
 	// MaxSilentCellReachedCount bounds the running acceptors that a search for a silent cell asks: a nearby one, an early
 	// seed and a remote one. The cell may only be overloaded, and a connection costs an acceptor as much as dozens of renewals.
 	MaxSilentCellReachedCount = 3

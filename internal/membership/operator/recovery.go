@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
@@ -16,8 +15,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-// ErrOutdatedMap means that a recovery has changed nothing, because it would abandon versions that a server has.
-var ErrOutdatedMap = errors.New("a server has a newer map than this host and the acceptors")
+var (
+	// ErrOutdatedMap means that a recovery has changed nothing, because it would abandon versions that a server has.
+	ErrOutdatedMap = errors.New("a server has a newer map than this host and the acceptors")
+	// ErrUnconfirmedMap means that a recovery has changed nothing, because only this host says which version is the last.
+	ErrUnconfirmedMap = errors.New("no running server has reported its map version to the new acceptors")
+)
 
 // Recover is RecoverFromBackup for a caller that has made all commits of its cluster, so that MapFile is the newest version.
 func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Result, error) {
@@ -50,27 +53,58 @@ func (s *session) runRecovery(recovery controller.Recovery) error {
 	return err
 }
 
-// checkServerMaps implements controller.Recovery.CheckServers. An acceptor without a map drops all datagrams, so it first waits
-// for one heartbeat of each server. A server whose cells are all silent only requests maps, so it also waits for one of those.
-func (s *session) checkServerMaps(m *placement.Map, version uint64) error {
-	var requestWait time.Duration
-	for _, status := range s.observeStatuses(m, false).statuses {
-		if status.Err == nil {
-			requestWait = max(requestWait, mapfetch.SilentCellInterval-status.Value.Uptime)
-		}
-	}
-	if err := s.Sleep(requestWait + m.Timing.RenewInterval + timing.MaxRoundTrip); err != nil {
+// checkServerMaps implements controller.Recovery.CheckServers. It listens at voters for one heartbeat, map request and version
+// report of each server, and relies on nothing that they have received earlier. If m lists none of voters, no acceptor of a later
+// version knows their addresses, and their silence proves nothing. A server must then confirm m.
+func (s *session) checkServerMaps(m *placement.Map, voters []placement.Acceptor) error {
+	before, err := s.getStatuses(voters)
+	if err != nil {
 		return err
 	}
+	if err := s.Sleep(mapfetch.SilentCellInterval + m.Timing.RenewInterval + timing.MaxRoundTrip); err != nil {
+		return err
+	}
+	after, err := s.getStatuses(voters)
+	if err != nil {
+		return err
+	}
+	return checkServerReports(m, voters, before, after)
+}
+
+func (s *session) getStatuses(acceptors []placement.Acceptor) (statuses []control.Status, err error) {
+	getStatus := func(acceptor placement.Acceptor) (control.Status, error) { return s.client.GetStatus(s.ctx, acceptor) }
+	for index, result := range control.CallEach(acceptors, getStatus) {
+		if result.Err != nil {
+			return nil, fmt.Errorf("%w for the status of %s: %w", errWaiting, acceptors[index].Name, result.Err)
+		}
+		statuses = append(statuses, result.Value)
+	}
+	return statuses, nil
+}
+
+// checkServerReports takes the statuses of voters at both ends of the interval of checkServerMaps.
+func checkServerReports(m *placement.Map, voters []placement.Acceptor, before, after []control.Status) error {
 	var named, unnamed []control.UnknownMap
-	for _, status := range s.observeStatuses(m, false).statuses {
-		requester := status.Value.RequesterMap
-		named = append(named, status.Value.UnknownMaps...)
-		unnamed = append(unnamed, control.UnknownMap{Server: "the host " + requester.Host, Version: requester.Version})
+	for _, status := range after {
+		named = append(named, status.UnknownMaps...)
+		unnamed = append(unnamed, control.UnknownMap{Server: "the host " + status.RequesterMap.Host, Version: status.RequesterMap.Version})
 	}
 	newest := slices.MaxFunc(append(named, unnamed...), func(a, b control.UnknownMap) int { return cmp.Compare(a.Version, b.Version) })
-	if newest.Version > version {
-		return fmt.Errorf("%w: %s has version %d, and the recovery would follow version %d", ErrOutdatedMap, newest.Server, newest.Version, version)
+	if newest.Version > m.Version {
+		return fmt.Errorf("%w: %s has version %d, and the recovery would follow version %d", ErrOutdatedMap, newest.Server, newest.Version, m.Version)
 	}
-	return context.Cause(s.ctx)
+	isConfirmed := len(m.ListAbsentAcceptors(voters)) < len(voters)
+	for index, status := range after {
+		switch {
+		case status.Incarnation != before[index].Incarnation:
+			return fmt.Errorf("%w for the servers' versions again, because %s has restarted", errWaiting, status.Name)
+		case status.MapVersion > m.Version: // It has fetched a later map, and no longer lists the servers with that version.
+			return fmt.Errorf("%w for version %d of %s", errWaiting, status.MapVersion, status.Name)
+		}
+		isConfirmed = isConfirmed || status.VersionReportCount > before[index].VersionReportCount
+	}
+	if !isConfirmed {
+		return ErrUnconfirmedMap
+	}
+	return nil
 }

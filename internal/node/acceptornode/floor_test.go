@@ -1,6 +1,7 @@
 package acceptornode
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"maps"
 	"testing"
@@ -72,6 +73,8 @@ func TestStatusShowsWaitForVolumeFloors(t *testing.T) {
 	}
 	source, reader := c.nodes[0], c.nodes[1]
 	timing := c.first.Timing
+	volume, err := c.first.GenerateVolumeID("disk", []string{c.first.Acceptors[0].Location}, rand.Reader)
+	requireNoError(t, err)
 	requireNoError(t, reader.runOnLoop(t.Context(), func(now clock.Instant) {
 		advanceTo := func(uptime time.Duration) {
 			step := max(0, reader.voter.startedAt.Add(uptime).Sub(now))
@@ -89,6 +92,11 @@ func TestStatusShowsWaitForVolumeFloors(t *testing.T) {
 		refillLeft := waitLeft + timing.RenewInterval + refillSlack
 		if status.RestartWaitLeft != max(0, waitLeft) || status.RefillLeft != max(0, refillLeft) {
 			t.Fatalf("RestartWaitLeft = %v and RefillLeft = %v, expected %v and %v", status.RestartWaitLeft, status.RefillLeft, waitLeft, refillLeft)
+		}
+		record, err := backend{reader}.GetRecord(t.Context(), volume)
+		requireNoError(t, err)
+		if waitLeft = getStatus(t, reader).RestartWaitLeft; record.CanVote && waitLeft > 0 {
+			t.Fatalf("CanVote is true, although the acceptor waits for another %v", waitLeft)
 		}
 		c.clock.advance(status.RestartWaitLeft)
 	}

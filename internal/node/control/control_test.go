@@ -152,13 +152,12 @@ func TestFetchMapSkipsSilentAndStaleAcceptors(t *testing.T) {
 func TestFetchMapCountsOnlyRunningAcceptorsAsReached(t *testing.T) {
 	cluster := newTestCluster(t)
 	stale, current := cluster.startServer(t, 1, nil).member.Address.String(), cluster.startServer(t, 2, nil).member.Address.String()
-	var reportedCount atomic.Int32
 	dial := limitReachedAddresses(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == "refusing:1" {
 			return nil, errors.New("connection refused")
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
-	}, 1, func(string) { reportedCount.Add(1) })
+	}, 1)
 	options := FetchOptions{NewerThan: 1, PublicKey: cluster.client.PublicKey, Keyring: cluster.client.Keyring, DialContext: dial}
 	for _, step := range []struct {
 		address   string
@@ -167,9 +166,6 @@ func TestFetchMapCountsOnlyRunningAcceptorsAsReached(t *testing.T) {
 		options.Addresses = []string{step.address}
 		if _, err := FetchMap(t.Context(), options); err == nil || errors.Is(err, ErrNoNewerMap) != step.isReached {
 			t.Errorf("FetchMap from %s returned %v, expected an error with reached = %t", step.address, err, step.isReached)
-		}
-		if isReported := reportedCount.Swap(0) > 0; isReported != step.isReached {
-			t.Errorf("onReached was called for %s: %t, expected %t", step.address, isReported, step.isReached)
 		}
 	}
 }

@@ -37,8 +37,6 @@ type FetchOptions struct {
 	IdleTimeout time.Duration
 	// MaxReachedCount, if positive, is the number of addresses that accept a connection after which no other is tried.
 	MaxReachedCount int
-	// OnReached, if set together with MaxReachedCount, is called concurrently with each address that accepts a connection.
-	OnReached func(address string)
 }
 
 // FetchMap returns the first verified map above options.NewerThan that an address offers.
@@ -48,7 +46,7 @@ type FetchOptions struct {
 func FetchMap(ctx context.Context, options FetchOptions) (SignedMap, error) {
 	client := Client{Keyring: options.Keyring, PublicKey: options.PublicKey, DialContext: options.DialContext}
 	if options.MaxReachedCount > 0 {
-		client.DialContext = limitReachedAddresses(client.dial, options.MaxReachedCount, options.OnReached)
+		client.DialContext = limitReachedAddresses(client.dial, options.MaxReachedCount)
 	}
 	downloads := cmp.Or(options.Downloads, &DownloadQueue{})
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -60,7 +58,7 @@ func FetchMap(ctx context.Context, options FetchOptions) (SignedMap, error) {
 }
 
 // limitReachedAddresses returns a DialFunc that refuses new addresses once dial has connected to maxCount.
-func limitReachedAddresses(dial DialFunc, maxCount int, onReached func(address string)) DialFunc {
+func limitReachedAddresses(dial DialFunc, maxCount int) DialFunc {
 	var mutex sync.Mutex
 	reached := map[string]bool{}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -75,9 +73,6 @@ func limitReachedAddresses(dial DialFunc, maxCount int, onReached func(address s
 			mutex.Lock()
 			reached[address] = true
 			mutex.Unlock()
-			if onReached != nil {
-				onReached(address)
-			}
 		}
 		return connection, err
 	}

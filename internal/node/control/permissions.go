@@ -19,7 +19,7 @@ var (
 	// statusEndpoints are open to a denied server too. It needs the map to learn of its readmission.
 	statusEndpoints = []string{"GET " + mapPath, "GET " + statusPath, "GET " + censusPath, "GET " + pathReportsPath}
 	// credentialEndpoints are open to every other server and reader. All remaining ones need the members' keyring.
-	credentialEndpoints = []string{"GET " + recordPath, "GET " + liveKeysPath, "GET " + candidatesPath, "POST " + pathReportsPath}
+	credentialEndpoints = []string{"GET " + recordPath, "GET " + liveKeysPath, "GET " + candidatesPath, "POST " + pathReportsPath, "POST " + versionReportPath}
 )
 
 // checkPermission returns an error unless sender may call the endpoint of request.

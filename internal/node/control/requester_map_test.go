@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
 // Bug 987.
@@ -22,4 +24,29 @@ func TestLowerRequesterVersionOutlastsHigherOne(t *testing.T) {
 			time.Sleep(requesterMapLifetime * 2 / 5)
 		}
 	})
+}
+
+// Bug 972. A recovery's keyring may predate a rotation.
+func TestVersionReportCountsOnlyForAuthenticatedServer(t *testing.T) {
+	cluster := newTestCluster(t)
+	rotated, foreign := *cluster.client.Keyring, *cluster.client.Keyring
+	rotated.Keys, rotated.PrimaryID = []keyring.Key{{ID: 99, Secret: [32]byte{1}}}, 99
+	foreign.ClusterID[0]++
+	for name, test := range map[string]struct {
+		client                         Client
+		expectedCount, expectedVersion uint64
+	}{
+		"member":          {cluster.client, 1, 7},
+		"server":          {cluster.newServerClient(t, "server"), 1, 7},
+		"unknown key":     {Client{Keyring: &rotated}, 0, 7},
+		"another cluster": {Client{Keyring: &foreign}, 0, 0},
+		"denied server":   {cluster.newServerClient(t, "denied"), 0, 0},
+		"reader":          {cluster.newReaderClient(t, "reader"), 0, 0},
+	} {
+		address, handler := cluster.startDenyingServer(t)
+		err := test.client.ReportVersion(t.Context(), address, 7)
+		if count, version := handler.versionReportCount.Load(), handler.requesterMap.findNewerThan(2).Version; count != test.expectedCount || version != test.expectedVersion {
+			t.Errorf("%s: count = %d and version = %d after the error %v, expected %d and %d", name, count, version, err, test.expectedCount, test.expectedVersion)
+		}
+	}
 }

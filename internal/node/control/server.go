@@ -56,6 +56,8 @@ type Handler struct {
 	nonces        nonceSet
 	requesterMap  requesterMapRecord
 	commitBuffer  *semaphore.Weighted
+
+	versionReportCount atomic.Uint64
 }
 
 // NewHandler returns the Handler of backend.
@@ -100,6 +102,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case errors.Is(err, ErrUnauthenticated):
 		h.rejectedCount.Add(1)
+		h.observeVersionReport(request)
 		writer.Header().Set(clusterHeader, h.backend.GetKeyring().ClusterID.String())
 		http.Error(writer, ErrUnauthenticated.Error(), http.StatusUnauthorized)
 		return
@@ -163,8 +166,12 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 		return h.serveMap(request, sender)
 	case "GET " + statusPath:
 		status, err := h.backend.GetControlStatus(ctx)
+		status.VersionReportCount = h.versionReportCount.Load()
 		status.RequesterMap = h.requesterMap.findNewerThan(status.MapVersion)
 		return encodeResult(status, err)
+	case "POST " + versionReportPath:
+		h.serveVersionReport(request, sender)
+		return nil, nil
 	case "GET " + recordPath:
 		volume, err := placement.ParseVolumeID(request.URL.Query().Get("volume"))
 		if err != nil {
@@ -212,8 +219,7 @@ func (h *Handler) serveMap(request *http.Request, sender credential) ([]byte, er
 	if m := h.backend.GetSignedMap(); m.Map != nil && m.Map.Version > newerThan {
 		return m.Document, nil
 	}
-	// Neither a reader nor a denied server may block a recovery.
-	if sender.id == 0 || sender.isServer && !h.isDenied(sender) {
+	if h.isServerOrMember(sender) {
 		h.requesterMap.observeRequest(request, newerThan)
 	}
 	return nil, nil
