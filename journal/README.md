@@ -76,6 +76,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The acceptors choose the map](decisions/map-consensus.md)
 - [The state file and the migration](decisions/state-file-and-migration.md)
 - [Votes across forked chains](decisions/forked-chains.md)
+- [A recovery without a survivor](decisions/confirmed-recovery.md)
 - [An acceptor enforces a map before it writes it](decisions/enforce-before-write.md)
 - [Moving a volume to another home](decisions/moving-volumes.md)
 - [Moving a volume through a transit cell](decisions/transit-cells.md)
@@ -151,7 +152,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **No call cancels a deletion:** [988](bugs/open/bug-988-kept-volume-loses-generation.md)
-- **A restarted acceptor forgets the servers' versions:** [972](bugs/open/bug-972-recovery-after-acceptor-restart.md)
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
@@ -405,7 +405,7 @@ the history of expirations.
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
-  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md)
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md), [972](bugs/fixed/bug-972-recovery-after-acceptor-restart.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
@@ -442,7 +442,7 @@ the history of expirations.
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
-- **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md)
+- **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),

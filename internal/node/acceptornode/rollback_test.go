@@ -43,6 +43,20 @@ func TestNodeWithRemovedKeyLearnsLaterMap(t *testing.T) {
 	waitForEnrolment(t, c.restartNode(0), version)
 }
 
+// Bug 972. The first node is wiped, and has the keyring of a backup.
+func TestPeerThatRejectsKeyLearnsVersion(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.stopNodes(0)
+	c.configs[0].StateDirectory, c.configs[0].Keyring = t.TempDir(), keyring.Generate(c.first.ClusterID)
+	node := c.restartNode(0)
+	c.restartNode(1) // It calls all its peers at once.
+	testenv.WaitUntil(t, waitTimeout, "the wiped node has its peer's version", func() bool {
+		status, _ := node.newClient().GetStatus(t.Context(), placement.Acceptor{ID: node.id, Address: node.Address()})
+		return status.RequesterMap.Version == startedVersion
+	})
+}
+
 // restartBehindUnverifiableMap restarts the first node of a cluster with two cells, after versions that it cannot verify. They change cell 0.
 func restartBehindUnverifiableMap(t *testing.T) (c *testCluster, version uint64) {
 	t.Helper()

@@ -59,7 +59,8 @@ func (r *requesterMapRecord) findNewerThan(version uint64) RequesterMap {
 	return RequesterMap{}
 }
 
-// ReportVersion tells the acceptor at address that the caller is a running server with that version of the map (M7).
+// ReportVersion tells the acceptor at address which version of the map the caller has (M7). If it is authenticated, it can
+// confirm the map of a recovery.
 func (c Client) ReportVersion(ctx context.Context, address string, version uint64) error {
 	_, err := c.send(ctx, call{
 		method: http.MethodPost, address: address, path: versionReportPath, timeout: messageTimeout, maxResponseSize: maxMessageSize,

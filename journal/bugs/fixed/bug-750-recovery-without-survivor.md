@@ -9,4 +9,4 @@
   Without a new acceptor in the topology, the command refuses at once.
 - **Test:** `TestRecoveryWithoutSurvivorEnrolsTopology` in the root package.
 - **Cost:** None in formats or protocol. No server knows the new addresses, so this recovery cannot hear of a server's newer map (bug 702). Such a
-  server needs a restart afterwards.
+  server needs a restart afterwards. [Bug 972](bug-972-recovery-after-acceptor-restart.md) has made a server's report a condition.

@@ -5,6 +5,6 @@
 - **Cause:** The server repeated a refused request after 60 s, and the recovery waits for 5 s. Also, an acceptor kept only the highest version, so its expiry hid a lower one.
 - **Fix:** A server tries up to 16 unlisted seeds every 5 s, and omits each for a minute after it has accepted a connection. An acceptor keeps each version until it expires.
   Waiting for a minute in the recovery would prolong every outage that needs one.
-- **Test:** `TestUnlistedSeedIsDueUntilItAcceptsConnection` and `TestLowerRequesterVersionOutlastsHigherOne`.
+- **Test:** `TestRecoveryHearsServerAfterRestartOfNewAcceptors` and `TestLowerRequesterVersionOutlastsHigherOne`.
 - **Cost:** One failed connection per retired seed every 5 s. A running seed that is a host name gets one connection a minute from each server, which opens at most two in 5 s.
-  [Bug 972](../open/bug-972-recovery-after-acceptor-restart.md) remains.
+  [Bug 972](bug-972-recovery-after-acceptor-restart.md) has replaced this schedule.

@@ -18,5 +18,6 @@ chosen, and until then the command cannot tell it from a destroyed host. If it p
 chains, and `status` reports that. No test shows this variant.
 
 **Test.** `TestRecoveryOfPartitionedAcceptorsGivesNoSecondHolder` in the root package, marked as expected to fail.
-- **Without a partition:** The same happens if the recovery's map predates a running pod, and neither that pod nor a server has contacted an
-  acceptor of the recovery. [Bug 981](../fixed/bug-981-recovery-misses-running-servers.md) fixed the case in which one has.
+
+**Without a partition.** The same happens if no old address survives, and only servers with an outdated map have the new ones. Those confirm the backup
+([bug 972](../fixed/bug-972-recovery-after-acceptor-restart.md)), and the later pod and its servers have no way to reach the recovery.
