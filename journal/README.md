@@ -151,7 +151,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
   [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
-- **No call cancels a deletion:** [988](bugs/open/bug-988-kept-volume-loses-generation.md)
 - **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
@@ -165,7 +164,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
-  [928](bugs/open/bug-928-new-holder-shows-as-awaiting-copy.md),
   [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md)
 
 ## Fixed bugs by cause
@@ -442,6 +440,8 @@ the history of expirations.
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
+- **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
+- **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),

@@ -70,6 +70,33 @@ func TestDeletionOfVolumeInUseGrantsNothingToStaleCopy(t *testing.T) {
 	}
 }
 
+// Bug 988.
+func TestCanceledDeletionKeepsGenerationUntilNextDeletion(t *testing.T) {
+	t.Parallel()
+	for name, isDeletedAgain := range map[string]bool{"canceled": false, "canceled and repeated": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCellOfFive(t)
+			holder := c.holdNewVolume()
+			c.advanceGeneration(holder)
+			holder.Release()
+			c.waitForVolumeState(acceptor.VolumeIdle)
+			c.deleteVolume(c.Acceptors)
+			for _, member := range c.Acceptors {
+				member.Engine.CancelDeletions([]placement.VolumeKey{volume.Key})
+			}
+			if c.RunFor(time.Millisecond); isDeletedAgain {
+				c.deleteVolume(c.Acceptors)
+			}
+			c.RunFor(3 * leaseDuration)
+			stale := acquireAsReplica(c.b, newCopy)
+			c.requireNoGrant(stale.Claim)
+			if isFreed := len(stale.questions) > 0; isFreed != isDeletedAgain {
+				t.Errorf("the generation was freed: %t, expected %t", isFreed, isDeletedAgain)
+			}
+		})
+	}
+}
+
 // Bug 973.
 func TestRecoveryPageOmitsGenerationWhileDeletionIsPending(t *testing.T) {
 	t.Parallel()

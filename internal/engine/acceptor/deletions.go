@@ -38,6 +38,20 @@ func (e *Engine) DeleteVolumes(now clock.Instant, keys []placement.VolumeKey) er
 	return nil
 }
 
+// CancelDeletions undoes the calls of DeleteVolumes so far for those of keys whose generations are not freed yet.
+func (e *Engine) CancelDeletions(keys []placement.VolumeKey) {
+	for _, key := range keys {
+		e.lookups.OnDeletionCanceled(key)
+		e.generations.setDeleted(key, false)
+		if count := len(e.deletions); count > 0 {
+			if e.canceledDeletions == nil {
+				e.canceledDeletions = map[placement.VolumeKey]clock.Instant{}
+			}
+			e.canceledDeletions[key] = e.deletions[count-1].dueAt
+		}
+	}
+}
+
 func (e *Engine) queueDeletions(now clock.Instant, keys []placement.VolumeKey) {
 	if len(keys) > 0 {
 		e.deletions = append(e.deletions, deletionBatch{keys, now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))})
@@ -47,6 +61,7 @@ func (e *Engine) queueDeletions(now clock.Instant, keys []placement.VolumeKey) {
 // advanceDeletions handles at most one batch, and returns when the next is due.
 func (e *Engine) advanceDeletions(now clock.Instant) clock.Instant {
 	if len(e.deletions) == 0 {
+		e.canceledDeletions = nil
 		return clock.Never
 	}
 	batch := e.deletions[0]
@@ -57,6 +72,7 @@ func (e *Engine) advanceDeletions(now clock.Instant) clock.Instant {
 	var postponed []placement.VolumeKey
 	for _, key := range batch.keys {
 		switch stored := e.generations.byKey.get(key); {
+		case batch.dueAt <= e.canceledDeletions[key]:
 		case !stored.Highest.IsSet || e.GetVolumeState(now, key) == VolumeRenewed:
 			e.generations.setDeleted(key, false)
 		case e.mayFreeGeneration(now, stored):

@@ -17,12 +17,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/observability/diagnosis"
 )
 
-const (
-	recordPollInterval = 50 * time.Millisecond
-	// renewalSlack covers the retransmissions of a renewal.
-	renewalSlack = 500 * time.Millisecond
-)
-
 type explainResult struct {
 	Name       string           `json:"name"`
 	MapVersion uint64           `json:"map_version"`
@@ -79,18 +73,21 @@ func runExplain(command *cobra.Command, arguments []string) error {
 	}
 	var renewed control.Record
 	if holder.Server == "" {
-		renewed = waitForRenewal(command.Context(), m.Timing.RenewInterval+renewalSlack, readRecords)
+		renewed = waitForRenewal(command.Context(), m.Timing.RenewInterval+diagnosis.RenewalSlack, readRecords)
 	}
-	if renewed.Holder != "" {
+	members := readRecords()
+	if renewed.Holder != "" || holder.Server == "" && diagnosis.HasUnrenewedMajority(m.Cells[volume.Cell], members) {
 		// That server may have won or resumed since the first lookup.
-		holder, err = confirmHolder(command, view.settings, survey, id)
-		if err != nil {
+		if holder, err = confirmHolder(command, view.settings, survey, id); err != nil {
 			return err
+		}
+		if holder.Server != "" {
+			members = readRecords()
 		}
 	}
 	result := explainResult{
 		Name: id.Name(), MapVersion: m.Version, Cell: volume.Cell, Home: m.GetHome(volume.Cell).String(),
-		holderResult: newHolderResult(holder), Members: readRecords(),
+		holderResult: newHolderResult(holder), Members: members,
 	}
 	held := control.Record{Holder: holder.Server, Token: holder.Token}
 	result.Diagnosis, result.Explanation = diagnosis.DiagnoseVolume(m.Cells[volume.Cell], result.Members, held, renewed)
@@ -120,7 +117,7 @@ func waitForRenewal(ctx context.Context, timeout time.Duration, readRecords func
 	isLive := func(member diagnosis.Member) bool { return member.Record.Holder != "" }
 	previous := readRecords()
 	for start := time.Now(); slices.ContainsFunc(previous, isLive) && time.Since(start) < timeout && ctx.Err() == nil; {
-		time.Sleep(recordPollInterval)
+		time.Sleep(diagnosis.RecordPollInterval)
 		current := readRecords()
 		for index, member := range current {
 			earlier := previous[index].Record

@@ -19,6 +19,7 @@ type AcceptorClient interface {
 	ListCandidates(ctx context.Context, member placement.Acceptor, server string) (control.Candidates, error)
 	SelectIdleKeys(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) ([]placement.VolumeKey, error)
 	DeleteVolumes(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error
+	CancelDeletions(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error
 }
 
 // Cluster is how this host reaches a cluster.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // fakeAcceptors enforce newest from adoptedAt on, and before that the preceding version. They have no records, except that the members of heldCell hold every key.
@@ -52,6 +52,10 @@ func (a fakeAcceptors) SelectIdleKeys(_ context.Context, member placement.Accept
 }
 
 func (fakeAcceptors) DeleteVolumes(context.Context, placement.Acceptor, []placement.VolumeKey) error {
+	return nil
+}
+
+func (fakeAcceptors) CancelDeletions(context.Context, placement.Acceptor, []placement.VolumeKey) error {
 	return nil
 }
 
@@ -170,9 +174,25 @@ func TestDeletionKeepsVolumeThatIsAcquiredDuringCall(t *testing.T) {
 	}
 }
 
-// checkKeptVolumeIsNotDeleted returns an error if the acceptors learn of the deletion of a volume that the call keeps.
+// recordingAcceptors keep the members that have a deletion which no later call has canceled.
+type recordingAcceptors struct {
+	scriptedAcceptors
+	pendingDeletions *sync.Map
+}
+
+func (a recordingAcceptors) DeleteVolumes(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error {
+	a.pendingDeletions.Store(member.Name, keys[0])
+	return a.scriptedAcceptors.DeleteVolumes(ctx, member, keys)
+}
+
+func (a recordingAcceptors) CancelDeletions(_ context.Context, member placement.Acceptor, keys []placement.VolumeKey) error {
+	a.pendingDeletions.CompareAndDelete(member.Name, keys[0])
+	return nil
+}
+
+// requireKeptVolume fails if an acceptor is left with the deletion of a volume that the call keeps, and reports whether it was sent.
 // A server acquires the volume once isAcquired returns true.
-func checkKeptVolumeIsNotDeleted(t *testing.T, isAcquired func(hasTemporaryFile, isSent bool) bool) error {
+func requireKeptVolume(t *testing.T, isAcquired func(hasTemporaryFile, isSent bool) bool) bool {
 	t.Helper()
 	file := newFile(t)
 	id := createVolume(t, file, "disk")
@@ -182,27 +202,30 @@ func checkKeptVolumeIsNotDeleted(t *testing.T, isAcquired func(hasTemporaryFile,
 	}
 	initialFileCount := countFiles()
 	var isSent atomic.Bool
-	cluster := Cluster{scriptedAcceptors{
+	var pendingDeletions sync.Map
+	cluster := Cluster{recordingAcceptors{scriptedAcceptors{
 		observedAcceptors: observedAcceptors{fakeAcceptors{newest: file.Map}, func() { isSent.Store(true) }},
 		isHeld:            func(placement.VolumeKey) bool { return isAcquired(countFiles() > initialFileCount, isSent.Load()) },
-	}, file.Map}
+	}, &pendingDeletions}, file.Map}
 	deletion, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{id})
 	if err != nil || !slices.Equal(deletion.Refused, []Finding{{id, StateInUse}}) {
 		t.Fatalf("DeleteVolumes = %+v, %v; expected a refusal with StateInUse", deletion, err)
 	}
-	if isSent.Load() {
-		return errors.New("the acceptors have learned of the deletion of the kept volume")
+	for name := range pendingDeletions.Range {
+		t.Errorf("acceptor %s has a pending deletion of the kept volume", name)
 	}
-	return nil
+	return isSent.Load()
 }
 
 // Bug 988.
 func TestVolumeAcquiredDuringRewriteKeepsGeneration(t *testing.T) {
-	requireNoError(t, checkKeptVolumeIsNotDeleted(t, func(hasTemporaryFile, _ bool) bool { return hasTemporaryFile }))
+	if requireKeptVolume(t, func(hasTemporaryFile, _ bool) bool { return hasTemporaryFile }) {
+		t.Error("the acceptors have learned of the deletion of the kept volume")
+	}
 }
 
 func TestVolumeAcquiredWhileDeletionIsSentKeepsGeneration(t *testing.T) {
-	testenv.ExpectFailure(t, 988, checkKeptVolumeIsNotDeleted(t, func(_, isSent bool) bool { return isSent }))
+	requireKeptVolume(t, func(_, isSent bool) bool { return isSent })
 }
 
 // Bug 986.

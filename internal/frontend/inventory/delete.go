@@ -84,10 +84,10 @@ func (d *deleter) deleteVolumes(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		// Nothing cancels a deletion at the acceptors, so it follows the slow rewrite.
+		// The acceptors free a generation after one restart wait, so the deletion follows the slow rewrite.
 		if err = d.selectIdleVolumes(ctx, false); err == nil && len(d.ids) == idleCount {
 			d.sendDeletions(ctx)
-			err = d.selectIdleVolumes(ctx, false)
+			err = d.confirmDeletions(ctx)
 		}
 		if err == nil && len(d.ids) == idleCount {
 			d.result.RemovedCount, d.result.UnlistedCount = removedCount, idleCount-removedCount
@@ -143,21 +143,43 @@ func (d *deleter) recordSlowProbes(results []control.Result[answer[[]placement.V
 }
 
 func (d *deleter) sendDeletions(ctx context.Context) {
+	d.result.AcceptorErr = d.sendToMembers(ctx, d.volumes, d.cluster.Client.DeleteVolumes)
+}
+
+// confirmDeletions is the vote after sendDeletions. It cancels the deletion of each volume that it refuses.
+func (d *deleter) confirmDeletions(ctx context.Context) error {
+	refusedCount := len(d.result.Refused)
+	if err := d.selectIdleVolumes(ctx, false); err != nil || len(d.result.Refused) == refusedCount {
+		return err
+	}
+	var keptIDs []placement.VolumeID
+	for _, finding := range d.result.Refused[refusedCount:] {
+		keptIDs = append(keptIDs, finding.ID)
+	}
+	kept, err := newVolumeIndex(d.cluster.Map, keptIDs)
+	if err == nil {
+		_ = d.sendToMembers(ctx, kept.volumes, d.cluster.Client.CancelDeletions) // A member that fails forgets the generation, as after a restart.
+	}
+	return err
+}
+
+// sendToMembers calls send with the keys of volumes for each of their members, and returns the first failure.
+func (d *deleter) sendToMembers(ctx context.Context, volumes []*indexedVolume, send func(context.Context, placement.Acceptor, []placement.VolumeKey) error) error {
 	c := &d.cluster
 	results := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (struct{}, error) {
-		return struct{}{}, c.sendKeys(member, d.volumes, func(keys []placement.VolumeKey) error {
+		return struct{}{}, c.sendKeys(member, volumes, func(keys []placement.VolumeKey) error {
 			if err := d.slowProbes[member.ID].Err; err != nil {
 				return err
 			}
-			return c.Client.DeleteVolumes(ctx, member, keys)
+			return send(ctx, member, keys)
 		})
 	})
-	d.result.AcceptorErr = findFailure(c.Map, results)
 	for index, result := range results {
 		if errors.Is(result.Err, context.DeadlineExceeded) {
 			d.slowProbes[c.Map.Acceptors[index].ID] = control.Result[control.Status]{Err: result.Err}
 		}
 	}
+	return findFailure(c.Map, results)
 }
 
 // collectIdleVotes sets the evidence of each volume to the voters that know neither a holder nor a standby.

@@ -98,7 +98,7 @@ func (s *step) isPinned(id placement.CellID) bool {
 // requireFollowers is HoldersFollowMap, and records a blocker.
 func (s *step) requireFollowers(id placement.CellID) bool {
 	followsMap := func(placement.MemberID) bool { return s.HoldersFollowMap(id) }
-	return s.requireAll(s.m.Cells[id].Members[:1], makeCheck("has a holder or a standby that does not fetch new maps", followsMap))
+	return s.requireAll(s.m.Cells[id].Members[:1], makeCheck("has a holder or a standby that has not confirmed a new map yet", followsMap))
 }
 
 // requireStayingMajority reports whether the members that stay in cell id are a majority of members, for each holder and each

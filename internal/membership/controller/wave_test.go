@@ -192,7 +192,7 @@ func TestCellStaysJointForHolderThatCannotGetLaterMap(t *testing.T) {
 		change = c.startChange(target)
 		c.world.RunFor(changeTimeout)
 		holder.requireUninterrupted()
-		requireSubstring(t, change.status.String(), "does not fetch new maps")
+		requireSubstring(t, change.status.String(), "has not confirmed a new map yet")
 		holder.isMapFrozen = false
 		requireNoError(t, change.waitForExit())
 		c.requireMembers(target)

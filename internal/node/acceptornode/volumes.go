@@ -119,6 +119,13 @@ func (b backend) DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) 
 	})
 }
 
+func (b backend) CancelDeletions(ctx context.Context, keys []placement.VolumeKey) error {
+	return b.node.runInBatches(ctx, keys, func(_ clock.Instant, engine *acceptor.Engine, batch []placement.VolumeKey) error {
+		engine.CancelDeletions(batch)
+		return nil
+	})
+}
+
 func (n *Node) runInBatches(ctx context.Context, keys []placement.VolumeKey, task func(clock.Instant, *acceptor.Engine, []placement.VolumeKey) error) error {
 	for batch := range slices.Chunk(keys, acceptor.MaxDeletionBatchSize) {
 		if err := n.runOnEngine(ctx, func(now clock.Instant, engine *acceptor.Engine) error { return task(now, engine, batch) }); err != nil {

@@ -52,7 +52,7 @@ func TestEndpointsRequireTheirCredentials(t *testing.T) {
 	denied := cluster.newServerClient(t, "denied")
 	for _, client := range []Client{denied, cluster.newServerClient(t, "server"), cluster.newReaderClient(t, "reader")} {
 		requireRefusal(client, "GET "+floorPath, "read-only")
-		for _, path := range []string{recoveryPassPath, recoveryPagePath, reachPath, comparePath, commitPath, idleKeysPath, deletionsPath, inventoryCheckPath} {
+		for _, path := range []string{recoveryPassPath, recoveryPagePath, reachPath, comparePath, commitPath, idleKeysPath, deletionsPath, cancelPath, inventoryCheckPath} {
 			requireRefusal(client, "POST "+path, "read-only")
 		}
 	}

@@ -184,7 +184,7 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 		return h.backend.ListLiveKeys(ctx)
 	case "GET " + candidatesPath:
 		return h.backend.ListCandidates(ctx, request.URL.Query().Get("server"))
-	case "POST " + idleKeysPath, "POST " + deletionsPath:
+	case "POST " + idleKeysPath, "POST " + deletionsPath, "POST " + cancelPath:
 		return h.serveKeys(ctx, request.URL.Path, body)
 	case "GET " + censusPath:
 		return encodeResult(h.backend.GetCensus(ctx))

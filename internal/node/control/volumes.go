@@ -14,6 +14,7 @@ const (
 	liveKeysPath  = "/v1/live-keys"
 	idleKeysPath  = "/v1/idle-keys"
 	deletionsPath = "/v1/deletions"
+	cancelPath    = "/v1/deletions/cancel"
 
 	volumeKeySize = len(placement.VolumeKey{})
 	liveKeySize   = volumeKeySize + 1
@@ -21,7 +22,7 @@ const (
 	maxLiveKeysSize = int64(liveKeySize) << 25
 )
 
-// MaxRequestKeyCount bounds the keys in one call of SelectIdleKeys or DeleteVolumes.
+// MaxRequestKeyCount bounds the keys in one call of SelectIdleKeys, DeleteVolumes or CancelDeletions.
 const MaxRequestKeyCount = maxMessageSize / volumeKeySize
 
 // VolumeBackend is the part of Backend that the inventory uses. Client describes its methods.
@@ -30,6 +31,7 @@ type VolumeBackend interface {
 	ListCandidates(ctx context.Context, server string) (Candidates, error)
 	SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey) ([]placement.VolumeKey, error)
 	DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) error
+	CancelDeletions(ctx context.Context, keys []placement.VolumeKey) error
 	SetInventoryCheck(check InventoryCheck)
 }
 
@@ -80,6 +82,12 @@ func (c Client) DeleteVolumes(ctx context.Context, member placement.Acceptor, ke
 	return err
 }
 
+// CancelDeletions undoes DeleteVolumes, unless member has freed the generations already.
+func (c Client) CancelDeletions(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error {
+	_, err := c.postKeys(ctx, member, cancelPath, keys)
+	return err
+}
+
 func (c Client) postKeys(ctx context.Context, member placement.Acceptor, path string, keys []placement.VolumeKey) ([]byte, error) {
 	return c.send(ctx, call{
 		method: http.MethodPost, address: member.Address.String(), path: path, body: encodeKeys(keys), timeout: documentTimeout, maxResponseSize: maxMessageSize,
@@ -91,8 +99,11 @@ func (h *Handler) serveKeys(ctx context.Context, path string, body []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	if path == deletionsPath {
+	switch path {
+	case deletionsPath:
 		return nil, h.backend.DeleteVolumes(ctx, keys)
+	case cancelPath:
+		return nil, h.backend.CancelDeletions(ctx, keys)
 	}
 	keys, err = h.backend.SelectIdleKeys(ctx, keys)
 	return encodeKeys(keys), err

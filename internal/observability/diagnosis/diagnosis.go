@@ -26,6 +26,13 @@ const (
 	Free              = "free"
 )
 
+const (
+	// RecordPollInterval separates the reads of a wait for a renewal.
+	RecordPollInterval = 50 * time.Millisecond
+	// RenewalSlack covers the retransmissions of a renewal.
+	RenewalSlack = 500 * time.Millisecond
+)
+
 // Member is one acceptor of a volume's cell, with its record.
 type Member struct {
 	// Role is "member", or in a joint cell also "leaving" or "joining".
@@ -67,6 +74,26 @@ func CollectRecords(ctx context.Context, source RecordSource, survey control.Sur
 	return members
 }
 
+// HasUnrenewedMajority reports whether a new holder, or a copy that waits for the others, has the records of a majority of cell.
+func HasUnrenewedMajority(cell placement.Cell, members []Member) bool {
+	winner := findMajorityRecord(cell, members)
+	return winner.Holder != "" && !hasRenewal(members, winner)
+}
+
+// WaitForFirstRenewal returns the result of readRecords. If HasUnrenewedMajority is true of that, it repeats the call until
+// a renewal shows a holder, or for timeout.
+func WaitForFirstRenewal(ctx context.Context, cell placement.Cell, timeout time.Duration, readRecords func() []Member) []Member {
+	members := readRecords()
+	if !HasUnrenewedMajority(cell, members) {
+		return members
+	}
+	for start := time.Now(); FindRenewedRecord(cell, members).Holder == "" && time.Since(start) < timeout && ctx.Err() == nil; {
+		time.Sleep(RecordPollInterval)
+		members = readRecords()
+	}
+	return members
+}
+
 // FindRenewedRecord returns the record on which a majority of cell agrees and whose holder sends its heartbeats,
 // or the zero Record. Unlike a lookup, this is only a hint (R9).
 func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
@@ -100,7 +127,8 @@ func findMajorityRecord(cell placement.Cell, members []Member) control.Record {
 }
 
 // DiagnoseVolume explains the state of a volume. held names the holder and its token, and renewed is a record
-// that is being renewed although its holder does not confirm. Each may be zero.
+// that is being renewed although its holder does not confirm. Each may be zero. If HasUnrenewedMajority is true,
+// the caller must have excluded a new holder, by a later lookup or with WaitForFirstRenewal.
 func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
 	diagnosis, explanation = diagnoseRecords(cell, members, held, renewed)
 	return diagnosis, explanation + describeFailover(members, diagnosis) + describeFullWaiterLists(members)
@@ -127,7 +155,6 @@ func diagnoseRecords(cell placement.Cell, members []Member, held, renewed contro
 		return member.Record.Holder != "" && member.Record.Holder != longest.Holder
 	})
 	timeLeft := longest.TimeLeft.Round(time.Millisecond)
-	winner := findMajorityRecord(cell, members)
 	switch {
 	case held.Holder != "" && hasVotingMajority:
 		return Held, fmt.Sprintf("%s holds the lease with token %d.", held.Holder, held.Token)
@@ -137,9 +164,9 @@ func diagnoseRecords(cell placement.Cell, members []Member, held, renewed contro
 	case !hasVotingMajority:
 		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
 			control.JoinLimited(absentNames))
-	case winner.Holder != "" && !hasRenewal(members, winner): // G4
-		return AwaitingCopy, fmt.Sprintf("%s has won a majority, but has not renewed the lease yet, like any new holder. Repeat this query after "+
-			"one lease duration. If the answer is the same, it waits for the other copies of the volume, because no majority knows the current generation: start them.", winner.Holder)
+	case HasUnrenewedMajority(cell, members): // G4
+		return AwaitingCopy, fmt.Sprintf("%s has won a majority, but waits for the other copies of the volume, "+
+			"because no majority knows the current generation: start them.", findMajorityRecord(cell, members).Holder)
 	case renewed.Holder != "" && renewed.Token == longest.Token:
 		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
 			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+

@@ -96,10 +96,8 @@ func (h *Handler) getResponse(request *http.Request) (response, error) {
 	if search.Query == "" {
 		return renderPage(http.StatusOK, data)
 	}
-	h.searchMutex.Lock()
-	defer h.searchMutex.Unlock()
 	var err error
-	search.Volume, err = buildVolumeView(request.Context(), h.source, current.survey, search.Query)
+	search.Volume, err = h.buildVolumeView(request.Context(), current.survey, search.Query)
 	if err != nil {
 		data.Error = err.Error()
 		return renderPage(http.StatusBadRequest, data)

@@ -23,7 +23,7 @@ type volumeView struct {
 }
 
 // buildVolumeView returns an error if query is not a volume ID of the cluster.
-func buildVolumeView(ctx context.Context, source diagnosis.RecordSource, survey control.Survey, query string) (*volumeView, error) {
+func (h *Handler) buildVolumeView(ctx context.Context, survey control.Survey, query string) (*volumeView, error) {
 	id, err := placement.ParseVolumeID(query)
 	if err != nil {
 		return nil, err
@@ -33,7 +33,11 @@ func buildVolumeView(ctx context.Context, source diagnosis.RecordSource, survey 
 		return nil, err
 	}
 	cell := survey.Map.Cells[volume.Cell]
-	members := diagnosis.CollectRecords(ctx, source, survey, cell, id)
+	members := diagnosis.WaitForFirstRenewal(ctx, cell, survey.Map.Timing.RenewInterval+diagnosis.RenewalSlack, func() []diagnosis.Member {
+		h.searchMutex.Lock()
+		defer h.searchMutex.Unlock()
+		return diagnosis.CollectRecords(ctx, h.source, survey, cell, id)
+	})
 	result, explanation := diagnosis.DiagnoseVolume(cell, members, diagnosis.FindRenewedRecord(cell, members), control.Record{})
 	view := &volumeView{Name: id.Name(), Home: survey.Map.GetHome(volume.Cell).String(), Cell: volume.Cell, Explanation: explanation, Members: members}
 	if result != diagnosis.Held {

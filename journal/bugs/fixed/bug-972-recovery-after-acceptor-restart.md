@@ -2,7 +2,8 @@
 
 - **Found by:** a developer and an independent tester (models), after the fix of [bug 987](bug-987-recovery-misses-informed-server.md).
 - **How it showed:** No old address survived, and the backup predated a running pod. 5 of 5 volumes had two primaries if, within the last minute, the new acceptors
-  had restarted, had lacked the current keyring, or had last heard an earlier version. The same happened if no server had the new addresses.
+  had restarted, had lacked the current keyring, or had last heard an earlier version. The same happened if no server had the new addresses, or if the old
+  acceptors were reimaged with a keyring from before a rotation.
 - **Cause:** The recovery succeeded unless a server had objected, and a server omitted a seed for a minute after any connection.
 - **Fix** ([decision](../../decisions/confirmed-recovery.md)):
   - A recovery without a surviving address refuses unless a server reports its version while the command listens.
