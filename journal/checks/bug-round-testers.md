@@ -66,8 +66,7 @@ No test fails without these parts of fixes: 995's exchange before a resynchroniz
 - Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
 - With fast failover, `volume delete` succeeded 0.8 s into a pause of the holder, which then acquired the volume again.
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
-- `volume move` printed "does not fetch new maps" for current agents.
-- The Kubernetes controller cannot find the cluster after all its seed acceptors are retired. The controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
+- The Kubernetes controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
 - Forty processes with one name that paused for 0.8 s lost 40 to 60 of 400 terms in about half the runs on a loaded host, as in the release.
 - With 300 waiters that had just crashed, one release took 3.0 s.
 - In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
@@ -79,7 +78,7 @@ These come from reading alone:
 - `wait` touches no disk on an idle secondary, so a hung disk may count as current.
 - Acceptors enforce a map before it is synced, so a power loss of the whole site may leave servers ahead of them until a controller runs.
 - The controller's path evidence is not per cell, so one blocked process may delay the waves of cells that it does not use.
-- `key rotate` skips a listed acceptor that is not in the map yet. A member that lacks only UDP, or one in a crash loop, is never excluded.
+- A member that lacks only UDP, or one in a crash loop, is never excluded.
 - A volume that keeps losing and regaining its holder never counts as frozen.
 - `signing-key use` has a short race with the start of a wave.
 - `test/moves` reports the stored map as current, and the product the enforced one.

@@ -92,6 +92,17 @@ func TestKeyRotationUpdatesKeyringBesideUnusedCredential(t *testing.T) {
 	}
 }
 
+// Bug 1001.
+func TestKeyRotationIncludesAcceptorThatIsAboutToJoin(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.prepareChange("p0r3", "")
+	f.runBlock(rotationSection, 0, "acceptors=p0r0 p0r1 p0r2 p0r3")
+	if keys := f.loadKeyring("hosts", "p0r3", "keyring.yaml"); keys.PrimaryID != 2 || len(keys.Keys) != 1 {
+		t.Errorf("p0r3 has %d keys with the primary ID %d, expected only key 2", len(keys.Keys), keys.PrimaryID)
+	}
+}
+
 func TestKeyRotationChangesNothingAfterUnusableHost(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), []int{3})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,7 @@ func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRu
 	if run.Map, err = findMapWithAnyKey(command, node, keys); run.Map == nil {
 		return err
 	}
-	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, run.Map); err != nil {
+	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, listKeyRecipients(command, run.Map)); err != nil {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
 	run.OnProgress = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
@@ -58,4 +59,14 @@ func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRu
 		return err
 	}
 	return printKeyring(command, run.NewKeyring)
+}
+
+// listKeyRecipients returns the acceptors of m, and those of topology_file that are about to join. A retired one gets no new key,
+// even if this host's topology is outdated.
+func listKeyRecipients(command *cobra.Command, m *placement.Map) []placement.Acceptor {
+	topology, _ := loadTopology(command, nil) // A host without a usable topology adds no acceptor.
+	joining := slices.DeleteFunc(topology.Acceptors, func(acceptor placement.Acceptor) bool {
+		return slices.ContainsFunc(m.History.Retired, func(retired placement.RetiredAcceptor) bool { return retired.Name == acceptor.Name })
+	})
+	return slices.Concat(m.Acceptors, joining)
 }

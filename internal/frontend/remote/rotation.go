@@ -25,7 +25,8 @@ type Rotation struct {
 }
 
 // PrepareRotation reads all key files, and changes none. keyringPath is the members' keyring of the admin host.
-func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, m *placement.Map) (*Rotation, error) {
+// The keyring of an acceptor changes only if acceptors has its name.
+func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, acceptors []placement.Acceptor) (*Rotation, error) {
 	keys, err := keyring.Load(keyringPath)
 	if err != nil {
 		return nil, err
@@ -42,7 +43,7 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, m *pl
 	}
 	r, highestID := &Rotation{currentKeyring: keys, fleet: fleet, keyFiles: keyFiles}, uint32(0)
 	for index, host := range append(slices.Clone(fleet.Hosts), "this host") {
-		if r.keyFiles[index], err = selectKeyFiles(keyFiles[index], keys, m); err != nil {
+		if r.keyFiles[index], err = selectKeyFiles(keyFiles[index], keys, acceptors); err != nil {
 			return nil, fmt.Errorf("%s: %w", host, err)
 		}
 		for _, file := range r.keyFiles[index] {
@@ -55,10 +56,10 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, m *pl
 
 // selectKeyFiles returns the files that get the new key. A file must prove its role with a current key, so that a
 // host cannot obtain the members' key by claiming to have it.
-func selectKeyFiles(files []KeyFile, keys *keyring.Keyring, m *placement.Map) (selected []KeyFile, err error) {
+func selectKeyFiles(files []KeyFile, keys *keyring.Keyring, acceptors []placement.Acceptor) (selected []KeyFile, err error) {
 	for _, file := range files {
 		isInUse := slices.ContainsFunc(file.Users, func(user User) bool {
-			return user.AcceptorName == "" || slices.ContainsFunc(m.Acceptors, func(a placement.Acceptor) bool { return a.Name == user.AcceptorName })
+			return user.AcceptorName == "" || slices.ContainsFunc(acceptors, func(a placement.Acceptor) bool { return a.Name == user.AcceptorName })
 		})
 		expected, err := keys.DeriveFor(file.Keys)
 		if err != nil {
