@@ -62,8 +62,8 @@ func (f *replacementFixture) writeFork(version uint64) (path string, document []
 	return path, document
 }
 
-func (f *replacementFixture) denyServer(name string) *placement.Map {
-	result, err := f.files.Operator.SetServersDenied(f.ctx, []string{name}, true)
+func (f *replacementFixture) denyOtherServer() *placement.Map {
+	result, err := f.files.Operator.SetServersDenied(f.ctx, []string{"other"}, true)
 	f.requireError("SetServersDenied", err, nil)
 	return result.Map
 }
@@ -78,7 +78,7 @@ func TestServerOfAnotherChainGetsNoLeaseUntilItRestarts(t *testing.T) {
 	for _, forkVersion := range []uint64{2, 3, 4} {
 		t.Run(fmt.Sprint("server at version ", forkVersion, " and acceptors at version 3"), func(t *testing.T) {
 			f := newReplacementFixture(t)
-			current := placement.SignMap(f.denyServer("other"), f.files.Operator.SigningKey)
+			current := placement.SignMap(f.denyOtherServer(), f.files.Operator.SigningKey)
 			mapFile, fork := f.writeFork(forkVersion)
 			useMapFile := func(settings *volease.Config) { settings.MapFile = mapFile }
 			forked := f.openServer("forked", useMapFile)
@@ -111,7 +111,7 @@ func TestServerOfAnotherChainGetsNoLeaseUntilItRestarts(t *testing.T) {
 
 func TestLookupClientWithLaterVersionOfAnotherChainReplacesMapFile(t *testing.T) {
 	f := newReplacementFixture(t)
-	current := placement.SignMap(f.denyServer("other"), f.files.Operator.SigningKey)
+	current := placement.SignMap(f.denyOtherServer(), f.files.Operator.SigningKey)
 	mapFile, _ := f.writeFork(9)
 	f.openServer("idle", func(settings *volease.Config) { settings.MapFile = mapFile })
 	f.waitUntil("the client has replaced its map_file", func() bool { return hasContent(mapFile, current) })

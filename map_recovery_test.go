@@ -84,7 +84,7 @@ func (f *replacementFixture) recoverWithoutSurvivor(topology placement.Topology)
 func TestRecoveryRefusesMapThatIsOlderThanServers(t *testing.T) {
 	f := newReplacementFixture(t)
 	backup := f.copyMapFile()
-	newest := f.denyServer("other")
+	newest := f.denyOtherServer()
 	serverMapFile := f.copyMapFile()
 	server := f.openServer("s1", func(settings *volease.Config) { settings.MapFile = serverMapFile })
 	lease := f.acquire(server)
@@ -111,7 +111,7 @@ func TestRecoveryRefusesMapThatIsOlderThanServers(t *testing.T) {
 func TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers(t *testing.T) {
 	f := newReplacementFixture(t)
 	backup := f.copyMapFile()
-	f.denyServer("other")
+	f.denyOtherServer()
 	serverMapFile := f.copyMapFile()
 	f.stopOldAcceptors()
 	f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
