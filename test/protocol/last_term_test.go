@@ -11,7 +11,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkRankAfterHandover hands the volume from a to b, and restarts a majority after restartDelay, when b fails.
@@ -46,7 +45,20 @@ func TestReleaserKeepsItsRankIfMemberMissedRelease(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		first := c.holdSteadily()
 		c.Block(involving(c.Acceptors[2]))
-		testenv.ExpectFailure(c.t, 293, c.checkRankAfterHandover(first, 4*time.Second))
+		if err := c.checkRankAfterHandover(first, 4*time.Second); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+// The prepare arrives after the successor's propose, so no acceptance follows it.
+func TestReleaserKeepsItsRankIfItsPrepareFollowsHandover(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		first := c.holdSteadily()
+		c.delayLinks(c.a, 20*time.Millisecond)
+		if err := c.checkRankAfterHandover(first, 4*time.Second); err != nil {
+			c.t.Fatal(err)
+		}
 	})
 }
 
@@ -77,7 +89,11 @@ func TestFailedReleaserYieldsIfCellRestartsDuringHandover(t *testing.T) {
 }
 
 func TestReleaserYieldsIfCellRestartsDuringHandover(t *testing.T) {
-	runOnCells(t, func(c *cell) { testenv.ExpectFailure(c.t, 246, c.checkOrderAfterInterruptedHandover(false)) })
+	runOnCells(t, func(c *cell) {
+		if err := c.checkOrderAfterInterruptedHandover(false); err != nil {
+			c.t.Fatal(err)
+		}
+	})
 }
 
 // pollAgainstRivals repeats a try of a every 200 ms, and returns an error if it has no grant at deadline. Each element
@@ -173,6 +189,8 @@ func TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		_, setSoleCopy, acquireStale := c.makeSoleCopy()
 		c.RestartCell()
-		testenv.ExpectFailure(c.t, 294, c.pollAgainstRivals(c.Now()+grantTimeout, time.Second, setSoleCopy, acquireStale))
+		if err := c.pollAgainstRivals(c.Now()+grantTimeout, time.Second, setSoleCopy, acquireStale); err != nil {
+			c.t.Fatal(err)
+		}
 	})
 }

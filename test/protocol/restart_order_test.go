@@ -304,11 +304,10 @@ func TestTryOfLastHolderYieldsAfterMajorityRestart(t *testing.T) {
 		_, votingAt := c.abandonBeforeMajorityRestart()
 		c.stripPromises(c.b)
 		c.RunFor(votingAt - c.Now() + time.Second)
-		if try := c.a.Try(volume); try.EndReason != proposer.EndHeldElsewhere {
-			c.t.Fatalf("wrong order: the try has token %d and end reason %d, expected EndHeldElsewhere", try.Token(), try.EndReason)
-		}
-		c.RunFor(timing.MaxBacklogWait)
 		c.requireHeld(c.a.Try(volume))
+		if delay := c.Now() - votingAt; delay < timing.MaxBacklogWait {
+			c.t.Fatalf("wrong order: the try won %s after the restart wait, expected at least %s", delay, timing.MaxBacklogWait)
+		}
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // shortRetryInterval is an Acquire timeout that ends before the second waiter's turn (S4).
@@ -181,7 +180,7 @@ func TestRankSurvivesOneCancelledAttempt(t *testing.T) {
 	})
 }
 
-// The rival is that of bug 360, but the other candidate polls with tries, which register no waiter.
+// The rival is that of bug 360, but the other candidate polls with tries (bug 294).
 func TestCancelledAttemptsDoNotStarveTry(t *testing.T) {
 	const oneWayDelay = shortRetryInterval / 3
 	c := newCell(t)
@@ -203,5 +202,7 @@ func TestCancelledAttemptsDoNotStarveTry(t *testing.T) {
 		rival.Release()
 		rival = c.b.Acquire(volume)
 	}
-	testenv.ExpectFailure(t, 294, err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -177,6 +177,36 @@ func TestTryIsAnsweredAtOnceWithoutRegistering(t *testing.T) {
 	})
 }
 
+// S8. The holder's tombstone is that of a term, so its new ballot does not count as a repeated attempt.
+func TestTryFailsAtOnceBeforeFirstRenewal(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.b.Try(testbed.MakeVolume(1))
+		c.holdSteadily().Release()
+		c.a.Hold(volume)
+		try := c.b.StartTry(volume)
+		c.RunUntilTrue("the try ends", time.Millisecond, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+	})
+}
+
+// S8. The holder has withdrawn a prepare before its term, so the try waits for the first renewal.
+func TestRegisteredTryConfirmsNoTransferAndWithdraws(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		first := c.b.Hold(volume)
+		withdrawn := c.a.Acquire(volume)
+		c.RunFor(leaseDuration)
+		withdrawn.Release()
+		first.Release()
+		c.RunFor(time.Second)
+		holder := c.a.Hold(volume)
+		try := c.b.StartTry(volume)
+		c.RunUntilTrue("the try registers", time.Second, holder.HasStandby)
+		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
+		c.RunUntilTrue("the try ends", 2*time.Second, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+		c.RunFor(10 * time.Millisecond)
+		c.requireWaiterCount(0)
+	})
+}
+
 // S8.
 func TestSuspendedServerWithdrawsAndRegistersAgain(t *testing.T) {
 	runOnCells(t, func(c *cell) {

@@ -1,6 +1,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -54,6 +56,9 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 		return true
 	}
 	added := waiter{counter: request.Counter, handle: request.Handle, cell: request.Cell, rank: request.Position, flags: request.Flags & wire.FlagReserve}
+	if request.Kind == wire.KindPrepare {
+		added.flags |= request.Flags & wire.FlagLastHolder
+	}
 	switch {
 	case request.Kind != wire.KindPrepare:
 		added.kind = waiterBlocked
@@ -79,6 +84,9 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	e.store.observeCounter(request.Counter)
 	e.standbys.observeChange(now, c, hadStandby)
 	e.promiser.reevaluate(now, c, id)
+	if added.flags.Has(wire.FlagLastHolder) && c.Accepted.Counter > request.Value {
+		e.promiser.reportSuccessor(now, c)
+	}
 	return true
 }
 
@@ -94,27 +102,39 @@ func (e *Engine) observeEndedTerm(now clock.Instant, request *wire.Entry) {
 	if request.Flags.Has(wire.FlagLastHolder) && token < request.Counter && !c.IsLive(now) {
 		e.store.observeCounter(token)
 		e.store.raiseVolumeFloor(c.key, token)
-		e.promiser.endReportedTerm(c, paxoslease.Ballot{Counter: token, Owner: e.sender.owner})
+		e.promiser.endTerm(c, paxoslease.Ballot{Counter: token, Owner: e.sender.owner}, 0, 0)
 	}
 }
 
-// handleTry answers a prepare that does not register (S8).
+// handleTry answers a prepare that registers only while other candidates compete for a lease that nobody seems to hold (S8).
 func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 	c := &e.record
 	e.store.load(&request.Key, c)
-	if len(e.waiters.list(c.slot)) > 0 && !c.IsLive(now) {
-		e.observeEndedTerm(now, request)
-		e.promiser.reevaluate(now, c, 0) // After the restart wait, the sweeper may not have reached c yet.
-	}
 	if refusal := e.voter.findRefusal(now, request); refusal != 0 {
 		e.refuse(request, refusal)
 		return
 	}
 	answer := wire.Entry{Kind: wire.KindPrepared, Flags: wire.FlagBusy, Handle: request.Handle, Counter: request.Counter}
-	if isFree := !c.IsLive(now) || c.Accepted.Owner == e.sender.owner; isFree && !e.promiser.isOffered(now, c) && !e.promiser.mustYield(now, c, e.sender) {
+	isOccupied := c.IsLive(now) && c.Accepted.Owner != e.sender.owner
+	switch {
+	case isOccupied && !isRepeatedAttempt(now, c):
+	case request.Flags.Has(wire.FlagRegister):
+		e.handlePrepare(now, request)
+		return
+	case isOccupied || e.promiser.hasPrecedingWaiter(now, c, e.sender):
+		answer.Flags |= wire.FlagContested
+	default:
 		answer.Flags = wire.FlagPromised
 		answer.Value = e.store.getUnsharedCounter(c)
 		e.promiser.appendTombstones(now, c, e.sender, e.reply)
 	}
 	e.reply.Append(&answer)
+}
+
+// isRepeatedAttempt reports whether the live record c has had no renewal, and its owner has recently withdrawn another
+// ballot. Such an owner may never win, and still occupy c at every try.
+func isRepeatedAttempt(now clock.Instant, c *cursor) bool {
+	return !c.slot.hasRenewal() && slices.ContainsFunc(c.Tombstones, func(tombstone paxoslease.Tombstone) bool {
+		return tombstone.IsWithdrawal && tombstone.Ballot.Owner == c.Accepted.Owner && now < tombstone.Expiry
+	})
 }

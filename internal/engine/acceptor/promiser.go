@@ -58,16 +58,12 @@ func (p *promiser) findOrAddVacancy(c *cursor) *vacancy {
 func (p *promiser) dropFinishedVacancy(now clock.Instant, c *cursor) {
 	v := p.findVacancy(c)
 	if v != nil && !v.timer.IsSet() && now >= v.yieldUntil && (c.IsLive(now) || c.slot.firstWaiter == 0) {
-		p.dropVacancy(now, c, v)
+		p.dropVacancy(c)
 	}
 }
 
-// dropVacancy frees v, whose timer must be stopped. A free record keeps a recent reservedAt until a later sweep.
-func (p *promiser) dropVacancy(now clock.Instant, c *cursor, v *vacancy) {
-	if v.hasRecentReservation(now) {
-		*v = vacancy{reservedAt: v.reservedAt, timer: v.timer}
-		return
-	}
+// dropVacancy frees the vacancy of c, whose timer must be stopped.
+func (p *promiser) dropVacancy(c *cursor) {
 	p.vacancies.remove(c.id)
 	c.slot.state &^= stateVacancy
 }
@@ -81,7 +77,6 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 		return
 	}
 	v.lastTerm = ballot
-	v.tryYieldUntil = 0
 	v.target = target
 	v.yieldUntil = yieldUntil
 	v.releaser = ""
@@ -118,15 +113,6 @@ func (p *promiser) endAttempt(c *cursor, owner paxoslease.Owner) {
 	}
 }
 
-// endReportedTerm is endTerm for a term that its holder's prepare reports. That report can be repeated after the
-// vacancy was dropped, so the term counts as ended with the record or the restart wait, not at the time of the report.
-func (p *promiser) endReportedTerm(c *cursor, ballot paxoslease.Ballot) {
-	if v := p.findOrAddVacancy(c); ballot.Counter > v.lastTerm.Counter {
-		p.endTerm(c, ballot, 0, 0)
-		v.tryYieldUntil = max(c.Expiry, p.voter.gate.ComputeWaitEnd()).Add(timing.MaxBacklogWait)
-	}
-}
-
 func (p *promiser) reevaluateByID(now clock.Instant, id recordID) {
 	var c cursor
 	if p.store.loadByID(id, &c) {
@@ -137,14 +123,11 @@ func (p *promiser) reevaluateByID(now clock.Instant, id recordID) {
 // reevaluate must follow every change of c or its waiters. The promise for the waiter requester is not
 // pushed, because the caller puts it into a reply.
 func (p *promiser) reevaluate(now clock.Instant, c *cursor, requester waiterID) {
-	if v := p.findVacancy(c); v != nil && c.IsLive(now) {
-		v.reservedAt = 0
-	}
 	switch {
 	case c.slot.firstWaiter == 0:
 		p.closeVacancy(c)
 		if v := p.findVacancy(c); v != nil && v.lastTerm.Counter == 0 {
-			p.dropVacancy(now, c, v) // It holds nothing that a further attempt would need.
+			p.dropVacancy(c) // It holds nothing that a further attempt would need.
 		}
 	case c.IsLive(now):
 		p.closeVacancy(c)
@@ -181,6 +164,16 @@ func (p *promiser) revokePromises(c *cursor) {
 	}
 }
 
+// reportSuccessor tells the waiters that have reported a last term that another owner's ballot occupies c (S3).
+func (p *promiser) reportSuccessor(now clock.Instant, c *cursor) {
+	for _, id := range p.waiters.list(c.slot) {
+		if w := p.waiters.get(id); w.flags.Has(wire.FlagLastHolder) && c.IsLive(now) && p.waiters.isStandby(c, id) {
+			w.flags = w.flags&^wire.FlagLastHolder | flagSucceeded
+			p.sendQueue.Mark(p.waiters.getSession(id).peer, uint32(id))
+		}
+	}
+}
+
 // sortWaiters returns the waiters of c in the order of S3. The result is valid until the next call.
 func (p *promiser) sortWaiters(now clock.Instant, c *cursor, v *vacancy) []orderedWaiter {
 	p.ordered = p.ordered[:0]
@@ -206,9 +199,6 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 	}
 	if v.freeAt == 0 {
 		v.freeAt = now
-	}
-	if v.tryYieldUntil == 0 {
-		v.tryYieldUntil = now.Add(timing.MaxBacklogWait)
 	}
 	p.timers.Stop(&v.timer)
 	// After a restart, one of the waiters is the unknown last holder. That does not apply to candidates that are still arriving.
@@ -322,7 +312,7 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 		return
 	}
 	w := p.waiters.get(id)
-	push := wire.Entry{Kind: wire.KindRevoke, Handle: w.handle}
+	push := wire.Entry{Kind: wire.KindRevoke, Handle: w.handle, Flags: wire.FlagSucceeded.If(w.flags.Has(flagSucceeded))}
 	if w.kind == waiterStale {
 		push = wire.Entry{Kind: wire.KindRefuse, Handle: w.handle, Counter: w.counter, Position: uint8(wire.RefusalStaleGeneration)}
 	}
@@ -342,7 +332,7 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 func (p *promiser) sendPromise(now clock.Instant, c *cursor, id waiterID, answer *wire.Entry) {
 	w := p.waiters.get(id)
 	p.findOrAddVacancy(c).recordDeparture(now, id, w)
-	answer.Flags = wire.FlagPromised | w.flags&^flagUnreported | wire.FlagUnblocked.If(w.kind == waiterBlocked)
+	answer.Flags = wire.FlagPromised | w.flags&^(flagUnreported|flagSucceeded|wire.FlagLastHolder) | wire.FlagUnblocked.If(w.kind == waiterBlocked)
 	answer.Value = p.store.getUnsharedCounter(c)
 }
 
@@ -364,20 +354,13 @@ func (p *promiser) appendTombstones(now clock.Instant, c *cursor, receiver *sess
 	}
 }
 
-// isOffered reports whether a waiter has only just been promised the free record c.
-func (p *promiser) isOffered(now clock.Instant, c *cursor) bool {
-	v := p.findVacancy(c)
-	return v != nil && v.offeredAt != 0 && now.Sub(v.reservedAt) < timing.SecondWaiterDelay
-}
-
-// mustYield reports whether s had the last term of c, which has only just ended, and another server waits (S3).
-func (p *promiser) mustYield(now clock.Instant, c *cursor, s *session) bool {
-	lastHolder, yieldUntil := c.Accepted.Owner, c.Expiry.Add(timing.MaxBacklogWait)
-	if v := p.findVacancy(c); v != nil && v.freeAt != 0 {
-		lastHolder, yieldUntil = v.lastTerm.Owner, v.tryYieldUntil
+// hasPrecedingWaiter reports whether a live waiter other than s may have yet to use its turn at the free record c (S4).
+func (p *promiser) hasPrecedingWaiter(now clock.Instant, c *cursor, s *session) bool {
+	if v := p.findVacancy(c); v != nil && v.freeAt != 0 && now.Sub(v.freeAt) >= timing.MaxBacklogWait {
+		return false
 	}
-	return lastHolder == s.owner && now < yieldUntil && slices.ContainsFunc(p.waiters.list(c.slot), func(id waiterID) bool {
+	return slices.ContainsFunc(p.waiters.list(c.slot), func(id waiterID) bool {
 		other := p.waiters.getSession(id)
-		return other != s && p.sessions.isLive(now, other)
+		return other != s && p.waiters.get(id).kind != waiterStale && p.sessions.isLive(now, other)
 	})
 }

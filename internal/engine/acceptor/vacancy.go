@@ -22,10 +22,6 @@ type vacancy struct {
 	target wire.NodeID
 	// yieldUntil is 0 unless the holder released that term.
 	yieldUntil clock.Instant
-	// tryYieldUntil is when a try of that term's holder stops losing to a standby, or 0. Unlike freeAt, no waiter resets it.
-	tryYieldUntil clock.Instant
-	// reservedAt is when a promise last reserved the free record against tries, or 0. No waiter resets it.
-	reservedAt clock.Instant
 	// releaser is the name of the server that released that term, unless its exit did.
 	releaser string
 	// freeAt is 0 unless the record is free and has waiters. offeredAt is when the first promise left, or 0.
@@ -127,18 +123,10 @@ func (v *vacancy) computeEarliestReview(offeredAt clock.Instant) clock.Instant {
 	return v.freeAt.Add(min(4*offeredAt.Sub(v.freeAt), timing.MaxBacklogWait))
 }
 
-// hasRecentReservation limits the reservations of a record that stays free to one per MaxBacklogWait (S8).
-func (v *vacancy) hasRecentReservation(now clock.Instant) bool {
-	return v.reservedAt != 0 && now.Sub(v.reservedAt) < timing.MaxBacklogWait
-}
-
 // recordDeparture notes that the promise of w, whose ID is id, no longer waits in the send queue.
 func (v *vacancy) recordDeparture(now clock.Instant, id waiterID, w *waiter) {
 	if v.first == id && v.offeredAt == 0 {
 		v.offeredAt = now
-		if !v.hasRecentReservation(now) {
-			v.reservedAt = now
-		}
 	}
 	w.offer = offerSent
 }

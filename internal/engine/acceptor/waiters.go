@@ -42,6 +42,9 @@ type waiter struct {
 // flagUnreported marks a waiter whose record is in the unreportedRecords of its session. It is never sent.
 const flagUnreported wire.Flags = 128
 
+// flagSucceeded replaces wire.FlagLastHolder once another owner's ballot has been accepted. It is never sent.
+const flagSucceeded wire.Flags = 2
+
 func (w *waiter) getsPushes() bool {
 	return !w.flags.Has(wire.FlagReserve) || w.flags.Has(wire.FlagNoBurst)
 }

@@ -25,6 +25,8 @@ const (
 type Tombstone struct {
 	Ballot Ballot
 	Expiry clock.Instant
+	// IsWithdrawal is the caller's note that the ballot had no grant. No rule of Record reads it.
+	IsWithdrawal bool
 }
 
 // Record is one acceptor's state for one volume. For a volume without state, use a Record
@@ -82,7 +84,7 @@ func (r *Record) Release(ballot Ballot, maxLeaseDuration time.Duration, now cloc
 	if len(r.Tombstones) == MaxTombstones {
 		r.Tombstones = slices.Delete(r.Tombstones, 0, 1)
 	}
-	r.Tombstones = append(r.Tombstones, Tombstone{ballot, now.Add(MultiplyByDrift(maxLeaseDuration))})
+	r.Tombstones = append(r.Tombstones, Tombstone{Ballot: ballot, Expiry: now.Add(MultiplyByDrift(maxLeaseDuration))})
 }
 
 // DropExpiredTombstones removes the tombstones that no longer block anything.

@@ -65,6 +65,7 @@ func (p *Proposer) handleAnswer(now clock.Instant, a answer) {
 		p.handlePromise(now, a)
 	case wire.KindRevoke:
 		p.handleRevocation(a)
+		p.observeSuccessor(a)
 	case wire.KindStandbyState:
 		if v.state != stateWaiting {
 			v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
@@ -115,6 +116,9 @@ func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 	v := a.volume
 	p.observeSurvey(a)
 	v.claim.busyMembers.Remove(a.member)
+	if a.Flags.Has(wire.FlagBusy) || (v.claim.isRegistered && !a.Flags.Has(wire.FlagPromised)) {
+		v.claim.busyMembers.Add(a.member)
+	}
 	if a.Flags.Has(wire.FlagReserve) != v.getActiveMembers().Has(a.member) {
 		v.answered.Add(a.member)
 		v.activeAt.Add(a.member)
@@ -125,15 +129,26 @@ func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 	switch {
 	case a.Flags.Has(wire.FlagPromised):
 		p.handlePromise(now, a)
+	case a.Flags.Has(wire.FlagBusy) && a.Flags.Has(wire.FlagContested):
+		p.registerTry(now, v)
 	case a.Flags.Has(wire.FlagBusy):
 		v.blocked.Add(a.member)
-		v.claim.busyMembers.Add(a.member)
 		if v.cell.Quorum.IsBlockedBy(v.blocked) {
 			p.failClaim(now, v, EndHeldElsewhere)
 		}
 	case v.state == stateWaiting && !v.cell.Members[a.member].IsOvertaken():
 		v.promised.Remove(a.member) // An earlier promise may have arrived after its revocation.
 	}
+}
+
+// registerTry makes a Try claim a waiter, for long enough to outlast one failing attempt and then get its turn (S4, S8).
+func (p *Proposer) registerTry(now clock.Instant, v *volume) {
+	if v.state != stateWaiting || v.claim.isRegistered {
+		return
+	}
+	v.claim.isRegistered = true
+	v.claim.tryUntil = max(v.claim.tryUntil, now.Add(p.sessions.Durations().ComputeRenewal(0)+timing.OtherWaitersDelay))
+	p.requester.send(v, allIndexes)
 }
 
 func (p *Proposer) handlePromise(now clock.Instant, a answer) {

@@ -59,6 +59,8 @@ type Claim struct {
 	Actions wire.Flags
 
 	isAbandoned bool
+	// isRegistered is set once a Try claim has met other candidates, and so waits in their order until tryUntil (S8).
+	isRegistered bool
 	// busyMembers holds the members whose last answer to a prepare reported another owner. Unlike volume.blocked, it
 	// outlasts the repetition of the prepare.
 	busyMembers paxoslease.MemberSet
@@ -134,7 +136,7 @@ func (c *Claim) ForgetSuccessor() { c.successor = 0 }
 func (c *Claim) ConfirmedAt() clock.Instant { return clock.Instant(c.confirmedAt.Load()) }
 
 func (c *Claim) mayConfirm() bool {
-	return !c.isWithdrawing && (c.IsDraining == nil || !c.IsDraining.Load())
+	return !c.Try && !c.isWithdrawing && (c.IsDraining == nil || !c.IsDraining.Load())
 }
 
 // HasStandby reports whether the cell knows another server that waits for the lease.

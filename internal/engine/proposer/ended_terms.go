@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/timer"
 )
@@ -11,15 +12,15 @@ import (
 type endedTerm struct {
 	token  uint64
 	reason EndReason
-	// hasFailed is set if the claim was marked as failed.
-	hasFailed bool
+	// succeededAt holds the members that have since accepted another owner's ballot.
+	succeededAt paxoslease.MemberSet
 	// timer schedules reevaluateEndedTerm.
 	timer timer.Timer[*volume]
 }
 
 // rememberEndedTerm must be called while v.counter is the term's token.
 func (p *Proposer) rememberEndedTerm(now clock.Instant, v *volume, reason EndReason) {
-	v.endedTerm = &endedTerm{token: v.counter, reason: reason, hasFailed: v.claim.hasFailed.Load()}
+	v.endedTerm = &endedTerm{token: v.counter, reason: reason}
 	v.endedTerm.timer.Value = v
 	p.scheduleEndedTermReview(now, v)
 }
@@ -39,11 +40,22 @@ func (p *Proposer) reevaluateEndedTerm(now clock.Instant, v *volume) {
 	p.freeVolumeIfUnused(v)
 }
 
-// handleFinishedRelease forgets a released term if a standby can win at once, because no member reports the next term.
-// A server that has failed and competes again keeps the token until reevaluateEndedTerm, at the cost of its rank.
+// observeSuccessor forgets the ended term once a majority has accepted another owner's ballot, which restores the rank.
+func (p *Proposer) observeSuccessor(a answer) {
+	if term := a.volume.endedTerm; term != nil && a.Flags.Has(wire.FlagSucceeded) {
+		if term.succeededAt.Add(a.member); a.volume.cell.Quorum.HasMajority(term.succeededAt) {
+			p.forgetEndedTerm(a.volume)
+			if release := a.volume.release; release != nil {
+				release.flags, release.target = 0, 0 // Its repetition must not name the last term to a restarted member.
+			}
+		}
+	}
+}
+
+// handleFinishedRelease forgets the released term of a volume without a claim, to which no member reports the next term.
 func (p *Proposer) handleFinishedRelease(v *volume) {
 	term := v.endedTerm
-	if term != nil && term.reason == EndReleased && (v.claim == nil || !term.hasFailed) && p.hasVotingMajority(v.cell) {
+	if term != nil && term.reason == EndReleased && v.claim == nil && p.hasVotingMajority(v.cell) {
 		p.forgetEndedTerm(v)
 	}
 	p.freeVolumeIfUnused(v)

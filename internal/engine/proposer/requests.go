@@ -102,6 +102,7 @@ func (r *requester) completePrepare(v *volume, member int, request *wire.Entry) 
 		v.counter = r.counters.draw(v)
 	}
 	request.Flags = wire.FlagTry.If(v.claim.Try) | wire.FlagDemoted.If(v.isDemoted) | wire.FlagReserve.If(!v.getActiveMembers().Has(member))
+	request.Flags |= wire.FlagRegister.If(v.claim.isRegistered)
 	request.Flags |= wire.FlagSoleCopy.If(v.claim.Replica != nil && v.claim.Replica.IsSoleCopy)
 	if v.endedTerm != nil {
 		request.Flags |= wire.FlagLastHolder

@@ -108,7 +108,7 @@ func (p *Proposer) withdraw(now clock.Instant, v *volume) {
 		v.isDemotionInherited = v.partialSince < v.demotedUntil || v.giveUpAt != clock.Never
 		v.demotedUntil = now.Add(timing.MaxBacklogWait)
 	}
-	if v.state == stateProposing || (v.counter != 0 && !v.claim.Try) {
+	if v.state == stateProposing || (v.counter != 0 && (!v.claim.Try || v.claim.isRegistered)) {
 		p.releaser.begin(now, v, releasedBallot{}, nil)
 	}
 	p.becomeIdle(v)
