@@ -29,8 +29,10 @@ type promiser struct {
 	handoverQueue, sendQueue *channel.SendQueue
 	// lastTurnQueue has all promises from maxSpacedTurn on. It overdraws the window, which crashed waiters could fill.
 	lastTurnQueue *channel.SendQueue
-	vacancies     sparseArray[vacancy]
-	timers        timer.Heap[recordID]
+	// successorQueue has the reports of reportSuccessor, for which nothing waits.
+	successorQueue *channel.SendQueue
+	vacancies      sparseArray[vacancy]
+	timers         timer.Heap[recordID]
 
 	promises burstDetector
 	ordered  []orderedWaiter
@@ -169,7 +171,7 @@ func (p *promiser) reportSuccessor(now clock.Instant, c *cursor) {
 	for _, id := range p.waiters.list(c.slot) {
 		if w := p.waiters.get(id); w.flags.Has(wire.FlagLastHolder) && c.IsLive(now) && p.waiters.isStandby(c, id) {
 			w.flags = w.flags&^wire.FlagLastHolder | flagSucceeded
-			p.sendQueue.Mark(p.waiters.getSession(id).peer, uint32(id))
+			p.successorQueue.Mark(p.waiters.getSession(id).peer, uint32(id))
 		}
 	}
 }

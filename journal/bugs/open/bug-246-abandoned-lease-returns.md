@@ -6,15 +6,15 @@
 - **Cause:** Only the members knew the last holder (S3). A release cannot tell them again: an abandoned term has none, and an outage
   can outlast it.
 - **Fix:** However a term ends, its server's prepares carry its token, and a member records that term as it would from a release.
-  The server stops once the term's records have expired and a majority votes, so it has its rank again after another server's term.
+  The server stops once a majority has reported a successor ([bug 293](../fixed/bug-293-earlier-holder-loses-rank.md)), or the term's records have expired and a majority votes, so it has its rank again after another server's term.
   For 3 s after its restart wait, a member promises nothing to a last holder behind a live standby, which may keep its attempt that long.
-- **Tests:** `test/protocol/restart_order_test.go`, from `TestLastHolderYieldsToStandbyAfterMajorityRestart` on.
+- **Tests:** `test/protocol/restart_order_test.go`, from `TestLastHolderYieldsToStandbyAfterMajorityRestart` on, and `TestReleaserYieldsIfCellRestartsDuringHandover`.
 - **Cost:** After an outage of a majority that ends the terms, volumes with a live standby move to it. A sole candidate is not delayed.
   In the simulator, a standby that crashes as the restart wait ends delays the last holder by 0.9 s instead of 0.5 s, and a live one
   that cannot win by up to 3 s. By reasoning: a prepare with a token has up to 10 more bytes, and each end of a term allocates a timer.
   A server keeps the state of an expired volume, and its heartbeats to the cell, for 10.1 s by default, or until a majority votes.
-  It keeps that of a released volume only while no majority votes.
-- **Regressions:** bugs [292](../fixed/bug-292-try-yields-to-retrying-standby.md) and [293](bug-293-earlier-holder-loses-rank.md).
+  It keeps that of a released volume without a claim only while no majority votes.
+- **Regressions:** bugs [292](../fixed/bug-292-try-yields-to-retrying-standby.md) and [293](../fixed/bug-293-earlier-holder-loses-rank.md).
 - **Limit:** The token is in the server's memory, so a restarted server competes by rank.
 
 | Case | Why the flag was not enough |
@@ -37,7 +37,3 @@ On saturated CPUs, the last holder still wins volumes of a mass takeover. These 
 P4 needs the last holder's turn after 3 s. Before then, a stall above 0.6 s makes the standby look silent, or give its attempt up.
 Either puts it behind the last holder. A fix would have to keep its position without letting
 a standby that cannot win starve the others; none has been tried. `TestLastHolderYieldsWhileRestartedMembersStall` marks this.
-
-A healthy releaser that competed again kept its token for 10.1 s after all members had its release. That caused bug 293, and is undone.
-So it wins by rank if a majority restarts between those acknowledgments and the standby's grant.
-`TestReleaserYieldsIfCellRestartsDuringHandover` marks this. An expired, abandoned or failed term keeps its token.
