@@ -147,12 +147,10 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
   [574](bugs/open/bug-574-renewal-overtakes-queued-release.md)
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
-  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
-  [293](bugs/open/bug-293-earlier-holder-loses-rank.md)
+  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **No call cancels a deletion:** [988](bugs/open/bug-988-kept-volume-loses-generation.md)
 - **A restarted acceptor forgets the servers' versions:** [972](bugs/open/bug-972-recovery-after-acceptor-restart.md)
-- **`TryAcquire` has no position among the waiters:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
 - **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
@@ -283,6 +281,7 @@ the history of expirations.
   [100](bugs/fixed/bug-100-hung-holder-wins-back.md), [114](bugs/fixed/bug-114-wrong-try-errors.md),
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
+  [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)
 - **A report or check of a standby was outdated, or failed needlessly:** [80](bugs/fixed/bug-80-overtaken-transfer.md),
