@@ -43,7 +43,7 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 			replace("engine/acceptor/promiser", "v.lastTerm = ballot", "")),
 		detectByTrace("S3 last holder after an outage", "TestLastHolderYieldsToStandbyAfterMajorityRestart", "wrong order",
 			disable("engine/proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
-		detectByTrace("S3 earlier holder", "TestEarlierHolderKeepsItsRankAfterAnotherTerm", "wrong order",
+		detectByTrace("S3 earlier holder", "TestEarlierHolderWithoutClaimKeepsItsRank", "wrong order",
 			force("engine/proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
 		detectByTrace("S3 silent session", "TestReleaseSkipsStandbyThatIsSilentForAnotherVolume", timeout,
 			disable("engine/acceptor/vacancy", "!isLive")),
@@ -80,6 +80,12 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 				"c.questions = append(c.questions, question); c.handleConfirmation(question.standby, c.firstID+uint32(len(c.questions))-1)")),
 		detectByTrace("S8 standby reaches a majority", "TestStandbyWithoutMajorityDoesNotConfirm", "Transfer",
 			disable("engine/proposer/confirmations", "!pinged.Quorum.HasMajority(c.findVotingMembers(pinged, asked))")),
+	})
+}
+
+func TestRemovingTryRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("S8 try does not register", "TestTryIsAnsweredAtOnceWithoutRegistering", timeout,
 			disable("engine/acceptor/engine", "request.Flags.Has(wire.FlagTry)")),
 		detectByTrace("S8 try registers", "TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart", "no try",

@@ -170,6 +170,22 @@ func TestEarlierHolderKeepsItsRankAfterAnotherTerm(t *testing.T) {
 	}
 }
 
+// No member reports the successor to a server without a claim, so it must forget its term by itself.
+func TestEarlierHolderWithoutClaimKeepsItsRank(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		first := c.holdSteadily()
+		second := c.b.Acquire(volume, setStandbyRank)
+		first.Abandon()
+		c.waitForExpiry(first)
+		c.RunUntilTrue("the standby holds", grantTimeout, second.IsHeld)
+		c.RunFor(2 * leaseDuration)
+		c.Block(involving(c.b))
+		restartAcceptors(c.Acceptors)
+		rival := c.AddServer("c").Acquire(volume, setStandbyRank)
+		c.requireWinner(c.a.Acquire(volume), rival)
+	})
+}
+
 // The outage outlasts the repetitions of the release.
 func TestFailedReleaserYieldsAfterLongOutageOfCell(t *testing.T) {
 	runOnCells(t, func(c *cell) {
