@@ -167,22 +167,21 @@ func TestHolderThatOnlyTransmitsStopsBeforeItIsReported(t *testing.T) {
 	})
 }
 
-// cutOffFromFormerMonitor makes the holder select another monitor, which is then all that it reaches, until the standby holds.
-func (p *pair) cutOffFromFormerMonitor(former *testbed.Acceptor) {
+// cutOffFromFormerMonitor delays the monitor's replies by replyDelay, which also raises the timeout, until the holder selects another
+// monitor. That is then all that it reaches, until the standby holds.
+func (p *pair) cutOffFromFormerMonitor(replyDelay time.Duration) {
 	p.t.Helper()
-	moved, err := p.Map.DeriveNext(func(next *placement.Map) {
-		index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
-		next.Acceptors[index].Location = holderLocation
-	})
-	if err != nil {
-		p.t.Fatal(err)
-	}
+	former := p.findMonitor()
 	p.Block(involving(p.holder), outsideLivenessLayer)
-	p.Block(from(p.holder), to(former))
-	p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+	p.Block(from(p.holder), withKind(wire.KindDeregister))
+	p.Block(from(former), to(p.holder), inLivenessLayer, func(packet testbed.Packet) bool {
+		p.Deliver(packet.Message, replyDelay)
+		return true
+	})
+	p.RunUntilTrue("the holder changes its monitor", time.Second, func() bool { return p.holder.GetStatus().Failover.MonitorChanges > 0 })
 	p.waitForTakeover()
 	if p.findMonitor() == former {
-		p.t.Fatal("the holder has kept a monitor in its own rack")
+		p.t.Fatal("the holder has kept its slow monitor")
 	}
 	p.RunFor(time.Second)
 }
@@ -190,7 +189,7 @@ func (p *pair) cutOffFromFormerMonitor(former *testbed.Acceptor) {
 func TestReportOfFormerMonitorFallsIntoLapse(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
 		p.startTerm()
-		p.cutOffFromFormerMonitor(p.findMonitor())
+		p.cutOffFromFormerMonitor(110 * time.Millisecond)
 	})
 }
 
@@ -220,9 +219,7 @@ func TestLateHolderStopsBeforeItIsReported(t *testing.T) {
 func TestLateHolderLeavesGapUntilLongestTimeout(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
 		p.startTerm()
-		former := p.findMonitor()
-		p.raiseTimeout()
-		p.cutOffFromFormerMonitor(former)
+		p.cutOffFromFormerMonitor(2*timing.BeaconPeriod - 5*time.Millisecond)
 	})
 }
 

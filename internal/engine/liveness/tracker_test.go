@@ -139,7 +139,7 @@ func TestChangeOfMonitorLeavesGap(t *testing.T) {
 	}{
 		"only acceptors answer": {func(f *fixture) { f.isMonitorDown = true }, time.Second, 1400 * millisecond},
 		"nobody answers":        {func(f *fixture) { f.isMonitorDown, f.areAcceptorsDown = true, true }, 10 * time.Second, 10300 * millisecond},
-		"new map":               {func(f *fixture) { f.SetMap(f.now, buildMap(f.t, 5)) }, 0, millisecond},
+		"new map":               {func(f *fixture) { f.SetMap(f.now, buildMap(f.t, 5)) }, timeout + timing.HorizonStep, timeout + timing.HorizonStep + timing.BeaconPeriod},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -134,7 +134,9 @@ func (f *failover) OnLeaseDeadline(deadline clock.Instant) {
 func (f *failover) UpdateValidity(now clock.Instant) { f.proposer.renewer.UpdateValidity(now) }
 func (f *failover) RestoreCoverage()                 { f.proposer.renewer.RestoreCoverage() }
 func (f *failover) RevokeCoverage(now clock.Instant) { f.proposer.renewer.RevokeCoverage(now) }
-func (f *failover) ProbeAcceptors(now clock.Instant) { f.proposer.sessions.ProbeAcceptors(now) }
-func (f *failover) HasLocalMajority() bool           { return f.proposer.sessions.HasLocalMajority() }
-func (f *failover) OnReported()                      { f.proposer.renewer.OnReported() }
-func (f *failover) CountSuspensions() uint64         { return f.proposer.renewer.Counters.Suspensions }
+func (f *failover) ProbeAcceptors(now clock.Instant) {
+	f.proposer.sessions.ProbeAcceptors(now, f.tracker.IsEvidenceOfReach)
+}
+func (f *failover) HasLocalMajority() bool   { return f.proposer.sessions.HasLocalMajority() }
+func (f *failover) OnReported()              { f.proposer.renewer.OnReported() }
+func (f *failover) CountSuspensions() uint64 { return f.proposer.renewer.Counters.Suspensions }

@@ -2,6 +2,7 @@ package proposer_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -587,4 +588,34 @@ func TestStarvedHolderKeepsLeaseOnSaturatedHost(t *testing.T) {
 		loss = errors.New("the holder has lost its lease")
 	}
 	testenv.ExpectFailure(t, 512, loss)
+}
+
+// checkTakeoverTime waits for at most limit, and returns an error if the takeover has missed maxFailoverTime.
+func (p *failoverPair) checkTakeoverTime(limit time.Duration) error {
+	p.t.Helper()
+	if delay := p.RunUntilTrue("the standby holds", limit, p.waiting.IsHeld); delay > maxFailoverTime {
+		return fmt.Errorf("the takeover took %s, expected at most %s", delay, maxFailoverTime)
+	}
+	return nil
+}
+
+// The monitor of the first standby reports it after the members have promised it the volume.
+func TestFailoverPassesStandbyThatFailsWithHolder(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		first := p.standby
+		p.waiting = p.AddServer("second", enableFailover).Acquire(p.held.Volume, func(claim *proposer.Claim) { claim.Rank = 1 })
+		p.RunFor(time.Second)
+		p.holder.Stop()
+		p.RunFor(timing.BeaconPeriod + 20*time.Millisecond)
+		first.Stop()
+		testenv.ExpectFailure(p.t, 1080, p.checkTakeoverTime(time.Second))
+	})
+}
+
+func TestFailoverAfterCrashOfHolderAndMonitor(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.findMonitor().Stop()
+		p.holder.Stop()
+		testenv.ExpectFailure(p.t, 1084, p.checkTakeoverTime(p.Map.Timing.LeaseDuration+time.Second))
+	})
 }

@@ -126,3 +126,44 @@ func TestStandbyConfirmsRightAfterItsReportedLapse(t *testing.T) {
 		p.expectTakeover(50 * time.Millisecond)
 	})
 }
+
+// delayHolder delays the holder's datagrams by delay each way.
+func (p *failoverPair) delayHolder(delay time.Duration) {
+	p.Block(testbed.MatchNode(p.holder), func(packet testbed.Packet) bool {
+		p.Deliver(packet.Message, delay)
+		return true
+	})
+}
+
+// Bug 1083. Only a reply from the third other rack can start the fallback.
+func TestFirstProbesReachLastAcceptorInAnotherRack(t *testing.T) {
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := newPairInRack(t, "r1", "r1", "r2", "r3", "r4")
+		p.delayHolder(30 * time.Millisecond)
+		p.RunFor(6 * time.Second)
+		monitor := p.findMonitor()
+		monitor.Stop()
+		p.Acceptors[2+slices.IndexFunc(p.Acceptors[2:], func(a *testbed.Acceptor) bool { return a != monitor })].Stop()
+		p.expectUninterruptedTerm(time.Second)
+	})
+}
+
+// Bug 1082. The monitor has expired its record, and a third member is down. With little time left, rounds follow each other closely.
+func TestNewRoundsDoNotProlongSuspension(t *testing.T) {
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := &failoverPair{Testbed: testbed.New(t, 3, placement.Timing{}), t: t}
+		p.holder = p.AddServer("holder", enableFailover)
+		p.held = p.holder.Hold(testbed.MakeVolume(1))
+		var isCutOff bool
+		p.Block(testbed.MatchNode(p.holder), func(testbed.Packet) bool { return isCutOff })
+		p.delayHolder(50 * time.Millisecond)
+		p.RunFor(10*time.Second + time.Duration(p.holder.Owner[0])*13*time.Millisecond)
+		monitor := p.findMonitor()
+		p.Acceptors[slices.IndexFunc(p.Acceptors, func(a *testbed.Acceptor) bool { return a != monitor })].Stop()
+		p.Block(testbed.MatchKind(wire.KindLapse))
+		isCutOff = true
+		p.RunFor(p.held.Expiry().Sub(p.holder.Host().Now()) - 4*time.Second)
+		isCutOff = false
+		p.RunUntilTrue("the term has ended", time.Second, func() bool { return p.held.EndReason != 0 })
+	})
+}

@@ -46,7 +46,7 @@ func (r *Renewer) AdoptConfiguration(b *Ballot, successor *Cell) {
 		}
 	}
 	g.attachments = nil
-	g.refusedAt, g.round.answered, g.postponed.repaired = 0, 0, 0
+	g.refusedAt, g.round.answered, g.earlierAnswers.answered, g.postponed.repaired = 0, 0, 0, 0
 	if len(g.detachments) > 0 {
 		g.Retire()
 	}
@@ -65,8 +65,14 @@ func (r *Renewer) AdoptConfiguration(b *Ballot, successor *Cell) {
 
 // SendRound follows AdoptConfiguration. It renews the group of b, which attaches its terms at the new members.
 func (r *Renewer) SendRound(now clock.Instant, b *Ballot) {
-	if g := b.group; g != nil {
-		r.sendRound(now, g, r.earlyQueue, g.cell.AllMembers())
+	g := b.group
+	if g == nil {
+		return
+	}
+	r.sendRound(now, g, r.earlyQueue, g.cell.AllMembers())
+	if r.liveness.IsEnabled() && g.isNewInitialGroup() && g.termCount > 0 { // Until its first round, a lapse would end its terms (F7).
+		g.round.isExpedited = true
+		r.markChanged(g)
 	}
 }
 

@@ -111,7 +111,16 @@ type Group struct {
 	postponed   groupWork
 	isPostponed bool
 
+	// earlierAnswers belongs to the first round of this suspension that the same majority has answered (F7).
+	earlierAnswers roundAnswers
+
 	earlyRenewalTimer, expiryTimer timer.Timer[*Group]
+}
+
+// roundAnswers tells which members have answered a round, and when the latest answer arrived.
+type roundAnswers struct {
+	answered   paxoslease.MemberSet
+	answeredAt clock.Instant
 }
 
 // round is the latest renewal of a group.
@@ -120,9 +129,7 @@ type round struct {
 	startedAt clock.Instant
 	// startDeadline is earliestDeadline at the start.
 	startDeadline clock.Instant
-	answered      paxoslease.MemberSet
-	// answeredAt is the arrival of the latest answer.
-	answeredAt clock.Instant
+	roundAnswers
 	// isFullyExtended tells that the round gave every term the full lease duration, so the next tick is soon enough.
 	isFullyExtended bool
 	// releasedCount counts the terms that have been released since the start.

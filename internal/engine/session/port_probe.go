@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
@@ -82,12 +83,13 @@ func (s *Session) hasRepliedOnAllPorts(minSentAt clock.Instant) bool {
 // riskProbeCount is the number of acceptors that one ProbeAcceptors asks.
 const riskProbeCount = 3
 
-// ProbeAcceptors implements liveness.Listener. Each call asks other members, and changes no state of theirs.
-func (t *Table) ProbeAcceptors(now clock.Instant) {
+// ProbeAcceptors implements liveness.Listener. Each call asks other members for which isSelected is true, and changes no state of theirs.
+func (t *Table) ProbeAcceptors(now clock.Instant, isSelected func(wire.NodeID) bool) {
 	var peers []*channel.Peer
 	t.VisitUsedMembers(func(peer *channel.Peer) { peers = append(peers, peer) })
 	slices.SortFunc(peers, func(a, b *channel.Peer) int { return cmp.Compare(a.Node, b.Node) })
 	peers = slices.Compact(peers) // The cells share members.
+	peers = slices.DeleteFunc(peers, func(peer *channel.Peer) bool { return !isSelected(peer.Node) })
 	for index := range min(riskProbeCount, len(peers)) {
 		t.probeIndex++
 		class := transport.Class(index % transport.ClassCount) // ECMP may route the ports differently.

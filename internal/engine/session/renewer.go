@@ -377,6 +377,7 @@ func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxo
 		members := selectMembers(g.cell)
 		r.forgetMembers(g, members)
 		g.round.answered &^= members
+		g.earlierAnswers.answered &^= members
 		switch {
 		case members == 0:
 		case g.mayNeedCheck() && !r.admitWork(g):

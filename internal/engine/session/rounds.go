@@ -215,6 +215,9 @@ func (r *Renewer) checkMergedGroups(now clock.Instant, c *Cell) {
 func (r *Renewer) beginRound(now clock.Instant, g *Group) {
 	g.updateEarliestDeadline(now + 1)
 	g.cell.renewedAt = now
+	if g.suspendedCount > 0 && g.cell.Quorum.HasMajority(g.round.answered) && g.round.answered != g.earlierAnswers.answered {
+		g.earlierAnswers = g.round.roundAnswers
+	}
 	g.round = round{count: g.round.count + 1, startedAt: now, startDeadline: g.earliestDeadline}
 	r.markChanged(g)
 }

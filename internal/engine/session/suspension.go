@@ -77,11 +77,19 @@ func (b *Ballot) findLossTime() clock.Instant {
 		return 0
 	case b.formerSupport != nil && b.formerSupport.roundCount == g.round.count: // The answers may predate the move.
 		return clock.Never
-	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
-		return clock.Never
+	case b.formerSupport == nil && g.round.answered&^g.earlierAnswers.answered == 0: // A new round does not restart the wait.
+		return min(b.findLossTimeAfter(g.earlierAnswers), b.findLossTimeAfter(g.round.roundAnswers))
 	default:
-		return g.round.answeredAt.Add(timing.ResumptionTimeout + 2*g.cell.ComputeRoundTrip())
+		return b.findLossTimeAfter(g.round.roundAnswers)
 	}
+}
+
+func (b *Ballot) findLossTimeAfter(answers roundAnswers) clock.Instant {
+	cell := b.group.cell
+	if !cell.Quorum.HasMajority(answers.answered) || cell.Quorum.HasMajority(b.Attached()&answers.answered) {
+		return clock.Never
+	}
+	return answers.answeredAt.Add(timing.ResumptionTimeout + 2*cell.ComputeRoundTrip())
 }
 
 func (g *Group) describeSupport(a *attachment) liveness.Support {
@@ -243,6 +251,9 @@ func (r *Renewer) setSuspended(b *Ballot, isSuspended bool) {
 	b.isSuspended = isSuspended
 	b.group.suspendedCount += change
 	r.suspendedCount += change
+	if b.group.suspendedCount == 0 {
+		b.group.earlierAnswers = roundAnswers{}
+	}
 }
 
 // lacksCoverage reports whether a term of g is suspended, or would become so within margin because the owner cannot
