@@ -8,6 +8,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [A starved host](checks/starved-host.md) traces the worst of them.
 
 [The testers of the fourth release and of its fixes](checks/bug-round-testers.md) list the untraced leads.
+[The failures without a bug file](checks/known-failures.md) are each assigned, and [the checks' excuses](decisions/narrower-excuses.md) are narrower.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 
@@ -139,6 +140,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **A rule for overload outlasts it:** [952](bugs/open/bug-952-rare-stalls-prolong-yielding.md)
+- **A second server fails together with the holder:** [1080](bugs/open/bug-1080-standby-fails-with-holder.md),
+  [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -423,7 +426,8 @@ the history of expirations.
   [740](bugs/fixed/bug-740-majority-in-own-rack-freezes.md), [741](bugs/fixed/bug-741-wait-until-valid-misses-wakeup.md),
   [742](bugs/fixed/bug-742-suspension-outlasts-stall.md), [743](bugs/fixed/bug-743-short-partition-on-long-link.md),
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
-  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
+  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
+  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)

@@ -51,10 +51,13 @@ type availability struct {
 	network *network
 	hosts   []hostAvailability
 	// cells holds each cell's changes in time order.
-	cells         map[int32][]history.CellChange
+	cells map[int32][]history.CellChange
+	// volumes is History.Volumes. Each moved volume has a key of its own in cells, with the changes of its successive cells.
+	volumes       []history.Volume
+	movedCells    map[history.VolumeIndex]int32
 	hasOutOfModel bool
-	// firstDelayAt is the start of the first fault that can delay a reply, or Never.
-	firstDelayAt history.Time
+	// delayFaults are the faults that can delay a reply.
+	delayFaults []*history.Fault
 }
 
 func newAvailability(h *history.History) *availability {
@@ -62,16 +65,40 @@ func newAvailability(h *history.History) *availability {
 		network: newNetwork(h),
 		hosts:   make([]hostAvailability, len(h.Manifest.Hosts)),
 		cells:   map[int32][]history.CellChange{},
-
-		firstDelayAt: history.Never,
+		volumes: h.Volumes, movedCells: map[history.VolumeIndex]int32{},
 	}
 	slices.SortStableFunc(h.Cells, func(a, b history.CellChange) int { return cmp.Compare(a.At, b.At) })
 	for _, change := range h.Cells {
 		a.cells[change.Cell] = append(a.cells[change.Cell], change)
+		for _, volume := range change.MovedVolumes {
+			a.movedCells[volume] = history.MaxCellCount + int32(volume)
+		}
+	}
+	for volume, key := range a.movedCells {
+		a.cells[key] = listVolumeChanges(h, volume)
 	}
 	a.addProcesses(h)
 	a.addFaults(h)
 	return a
+}
+
+// listVolumeChanges returns the changes that each cell of volume had while it voted on that volume.
+func listVolumeChanges(h *history.History, volume history.VolumeIndex) (changes []history.CellChange) {
+	cell := h.Volumes[volume].Cell
+	for _, change := range h.Cells {
+		if change.Cell == cell || slices.Contains(change.MovedVolumes, volume) {
+			cell, changes = change.Cell, append(changes, change)
+		}
+	}
+	return changes
+}
+
+// getCell returns the key of volume in a.cells.
+func (a *availability) getCell(volume history.VolumeIndex) int32 {
+	if key, isMoved := a.movedCells[volume]; isMoved {
+		return key
+	}
+	return a.volumes[volume].Cell
 }
 
 func (a *availability) addFaults(h *history.History) {
@@ -86,7 +113,7 @@ func (a *availability) addFaults(h *history.History) {
 			times[hostFault{host, fault.Kind}] = append(times[hostFault{host, fault.Kind}], interval{fault.Start, fault.End})
 		}
 		if canDelayReplies(fault) {
-			a.firstDelayAt = min(a.firstDelayAt, fault.Start)
+			a.delayFaults = append(a.delayFaults, fault)
 		}
 		if fault.OutOfModel {
 			a.markOutOfModel(fault, h.Manifest.MaxLeaseDuration)

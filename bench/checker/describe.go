@@ -60,14 +60,15 @@ func (r *run) describeVolume(volume history.VolumeIndex, at history.Time) string
 		fmt.Fprintf(&text, "\n    candidate %s from %s to %s", r.formatArguments([]any{current.host, current.start, current.end})...)
 	}
 	var members []history.HostID
+	var cell int32
 	for index, change := range r.availability.cells[state.cell] {
 		if index == 0 || change.At <= at {
-			members = slices.Concat(change.Members, change.NextMembers)
+			cell, members = change.Cell, slices.Concat(change.Members, change.NextMembers)
 		}
 	}
 	for index, member := range members {
 		if index == 0 {
-			fmt.Fprintf(&text, "\n    cell %d:", state.cell)
+			fmt.Fprintf(&text, "\n    cell %d:", cell)
 		}
 		fmt.Fprintf(&text, " %s", r.getHostName(member))
 		if !r.availability.hosts[member].voting.covers(interval{at, at}) {

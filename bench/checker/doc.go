@@ -30,15 +30,16 @@
 //   - no_stale_grant: A resumption counts as a grant. With generations, the checks of progress count only the candidates that
 //     P9 names.
 //   - grant_in_5s: One candidate has a prompt quorum for 5 s of a gap without a break, or a tolerated one for 15 s. After a
-//     suspension, the gap starts at the deadline of a plain lease, because a monitor may fail with its server.
+//     suspension, the gap starts at the deadline of a plain lease, because a monitor may fail with its server. It starts at
+//     the suspension if the holder itself has that quorum.
 //   - release_at_once: The releaser and another candidate both have a prompt quorum for 1 s, without a grant.
 //   - healthy_leases_lost: The holder had not withdrawn, and had a tolerated quorum for the preceding 1 s. checkSuspendedEnd
-//     has the rule for a suspended term.
+//     has the rule for a suspended term, which must also resume or end within 1 s after its holder has regained a prompt quorum.
 //
 // # Later limits
 //
-//   - A third candidate that crashes or is cut off may have been accepted. Some server must then hold within 1 s after that
-//     first grant: 2.3 s after the fault, or 3.8 s if an earlier fault may have lengthened round trips. The checker sees no
+//   - A third candidate that crashes or is cut off may have been accepted. Another server must then hold within 1 s after that
+//     first grant: 2.3 s after the fault, or 3.8 s if a fault in the last lease duration may have lengthened its round trips. The checker sees no
 //     messages, so this applies whether or not the candidate proposed. If that candidate runs without a prompt quorum and may
 //     propose repeatedly, the limit is 5 s from the release.
 //   - After an undelivered release, the 5 s start at the term's last deadline, or when the releaser begins 2 s with a prompt

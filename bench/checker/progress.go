@@ -37,6 +37,7 @@ func (w *worker) checkTermEnds() {
 			decrease := w.newVolumeFinding(SurvivesMinority, w.volume.index, period, "the deadline of %s moved backwards", term)
 			w.addFinding(decrease, hasClockFault || w.isVolumeOutOfModel(w.volume.index, term.End))
 		}
+		w.checkSuspendedTime(index)
 		switch {
 		case w.volume.isHandedOver(index):
 			w.checkRelease(index)
@@ -83,12 +84,7 @@ func (w *worker) checkRelease(termIndex int) {
 	if window.start < 0 || window.end > w.window.end {
 		return
 	}
-	for next := termIndex + 1; next < len(v.terms) && v.terms[next].Start <= window.end; next++ {
-		if v.terms[next].Host != term.Host {
-			return
-		}
-	}
-	if !w.canTalkToMajority(term.Host, window) {
+	if v.hasOtherHolder(termIndex, window.end) || !w.canTalkToMajority(term.Host, window) {
 		return
 	}
 	standby, isFound := w.findStandby(term.Host, window)
@@ -97,7 +93,7 @@ func (w *worker) checkRelease(termIndex int) {
 	}
 	if deadline := w.findHandoverDeadline(term.Host, window); deadline > window.end {
 		window.end = min(deadline, w.window.end)
-		isGranted := termIndex+1 < len(v.terms) && v.terms[termIndex+1].Start <= deadline
+		isGranted := v.hasOtherHolder(termIndex, deadline)
 		if standby, isFound = w.findStandby(term.Host, window); isGranted || !isFound || deadline > w.window.end {
 			w.counters[counterExcusedByRival]++
 			return
@@ -106,6 +102,16 @@ func (w *worker) checkRelease(termIndex int) {
 	w.addVolumeFinding(ReleaseAtOnce, v.index, window,
 		"%s released at %s, and no other server held the lease %v later although %s was a standby",
 		term, term.ReleaseCall, window.end.Sub(window.start), standby)
+}
+
+// hasOtherHolder reports whether another server's term follows the one at termIndex by deadline.
+func (v *volumeState) hasOtherHolder(termIndex int, deadline history.Time) bool {
+	for next := termIndex + 1; next < len(v.terms) && v.terms[next].Start <= deadline; next++ {
+		if v.terms[next].Host != v.terms[termIndex].Host {
+			return true
+		}
+	}
+	return false
 }
 
 // findStandby returns a candidate other than holder that can talk to a voting majority throughout window.

@@ -92,6 +92,17 @@ func TestCanTalkLimits(t *testing.T) {
 	})
 }
 
+// Cell 1 consists of acceptor2. The other members of cell 0 are paused.
+func TestMovedVolumeIsJudgedInItsNewCell(t *testing.T) {
+	recordMove := func(movedVolumes ...history.VolumeIndex) func(*fixture) {
+		return recordTakeover(26, func(f *fixture) {
+			f.RecordCell(history.CellChange{At: toTime(5), Cell: 1, Members: []history.HostID{acceptor2}, MovedVolumes: movedVolumes})
+			f.addFault(10, 22, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{acceptor0, acceptor1}})
+		})
+	}
+	runVerdictCases(t, []verdictCase{{"moved", listChecks(checker.GrantIn5s), recordMove(0)}, {"not moved", nil, recordMove()}})
+}
+
 func TestLateGrantOnSlowLinkIsCountedApart(t *testing.T) {
 	f := newFixture()
 	recordTakeover(26, nil)(f)
@@ -192,10 +203,6 @@ func TestReleaseAtOnce(t *testing.T) {
 			releaseWithThirdCandidate(50, 22.81)(f)
 			f.addPartition(20.5, 30, spareAcceptor)
 		}},
-		{"an earlier delay may have lengthened that first grant", nil, func(f *fixture) {
-			releaseWithThirdCandidate(20.5, 24.3)(f)
-			f.addFault(5, 6, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{acceptor0}})
-		}},
 		{"a third candidate is paused", late, func(f *fixture) {
 			releaseWithThirdCandidate(50, 21.6)(f)
 			f.addFault(10, 30, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{spareAcceptor}})
@@ -288,4 +295,26 @@ func TestCheckpointSelectsViolations(t *testing.T) {
 			t.Errorf("at %g: checkpoints %+v, violations %v, unchecked %v", at, report.Checkpoints, report.Violations, report.Unchecked)
 		}
 	}
+}
+
+func TestExcuseByRivalIsNarrow(t *testing.T) {
+	late := listChecks(checker.ReleaseAtOnce)
+	runVerdictCases(t, []verdictCase{
+		{"an earlier delay may have lengthened that first grant", nil, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 24.3)(f)
+			f.addFault(15, 16, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{acceptor0}})
+		}},
+		{"that delay ended over a lease duration earlier", late, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 24.3)(f)
+			f.addFault(5, 6, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{acceptor0}})
+		}},
+		{"that delay was on another candidate's path", late, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 24.3)(f)
+			f.impairInbound(serverB, history.Impairment{MaxDelay: time.Millisecond})
+		}},
+		{"only the releaser wins after a third candidate's crash", late, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 40)(f)
+			f.addTerm(serverA, 21.6, 70).EndByRelease(toTime(39.9))
+		}},
+	})
 }

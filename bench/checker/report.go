@@ -76,6 +76,7 @@ type Report struct {
 	ExcusedByRival         int64    `json:"excused_by_interrupted_rival"`
 	ExcusedByLostRelease   int64    `json:"excused_by_undelivered_release"`
 	ExcusedByCatchUp       int64    `json:"excused_by_catch_up"`
+	ExcusedByLostMonitor   int64    `json:"excused_by_lost_monitor"`
 	ExpiredInWarmUp        int64    `json:"expired_in_warm_up"`
 	FreezesUnobserved      int64    `json:"freezes_unobserved"`
 	VolumesNeverRecovered  int64    `json:"volumes_never_recovered"`

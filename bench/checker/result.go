@@ -48,6 +48,7 @@ func (r *run) buildResult(t *tally) *Result {
 		SlowLinkLateGrants:     t.counters[counterSlowLinkLateGrants],
 		ExcusedByRival:         t.counters[counterExcusedByRival],
 		ExcusedByLostRelease:   t.counters[counterExcusedByLostRelease],
+		ExcusedByLostMonitor:   t.counters[counterExcusedByLostMonitor],
 		ExcusedByCatchUp:       t.counters[counterExcusedByCatchUp],
 		ExpiredInWarmUp:        t.counters[counterExpiredInWarmUp],
 		FreezesUnobserved:      t.counters[counterFreezesUnobserved],

@@ -1,14 +1,15 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
 )
 
-// P5 presumes that the replicas can talk to a majority. A third candidate that cannot may leave
-// acceptances which nobody may overwrite (R1). The functions in this file bound what that excuses.
+// A third candidate that cannot talk to a majority may leave acceptances which nobody may overwrite (R1). The handover then
+// misses P5, which is known bug 60. The functions in this file bound what that excuses.
 
 const (
 	// A contested first grant lasts firstGrantBase plus three round trips (S7), of at most maxRoundTrip each.
@@ -25,40 +26,53 @@ func (w *worker) findHandoverDeadline(releaser history.HostID, window interval) 
 			return window.start.Add(grantLimit)
 		}
 	}
-	slices.Sort(interruptions)
+	slices.SortFunc(interruptions, func(a, b candidacy) int { return cmp.Compare(a.end, b.end) })
 	deadline := window.end
-	for _, at := range interruptions {
-		if at <= deadline {
-			deadline = at.Add(w.computeMaxFirstGrant(at) + handoverLimit)
+	for _, rival := range interruptions {
+		if rival.end <= deadline {
+			deadline = max(deadline, rival.end.Add(w.computeMaxFirstGrant(rival.host, rival.end)+handoverLimit))
 		}
 	}
 	return deadline
 }
 
-// computeMaxFirstGrant returns the longest duration that a propose sent by at may have had.
-func (w *worker) computeMaxFirstGrant(at history.Time) time.Duration {
-	roundTrip := max(2*maxPromptDelay, w.history.Manifest.RoundTrips.Region)
-	if w.availability.firstDelayAt <= at {
+// computeMaxFirstGrant returns the longest duration of a propose that rival has sent by at.
+func (w *worker) computeMaxFirstGrant(rival history.HostID, at history.Time) time.Duration {
+	roundTrip, leaseDuration := 2*maxPromptDelay, w.history.Manifest.LeaseDuration
+	members, recent := w.listMembers(at), interval{at.Add(-leaseDuration), at}
+	if slices.ContainsFunc(w.availability.delayFaults, func(fault *history.Fault) bool {
+		return recent.touches(interval{fault.Start, fault.End}) && slices.ContainsFunc(members, func(member history.HostID) bool { return affectsPath(fault, rival, member) })
+	}) {
 		roundTrip = maxRoundTrip
 	}
-	return min(firstGrantBase+3*roundTrip, w.history.Manifest.LeaseDuration)
+	return min(firstGrantBase+3*roundTrip, leaseDuration)
 }
 
-// listInterruptions returns the times later than after at which a candidate other than
-// host stopped or lost its prompt quorum.
-func (w *worker) listInterruptions(host history.HostID, after history.Time) []history.Time {
-	var times []history.Time
+// affectsPath reports whether fault applies to one of the two hosts, or to a direction between them.
+func affectsPath(fault *history.Fault, first, second history.HostID) bool {
+	if fault.Kind != history.FaultLink && fault.Kind != history.FaultHold {
+		return slices.Contains(fault.Hosts, first) || slices.Contains(fault.Hosts, second)
+	}
+	matches := func(from, to history.HostID) bool {
+		return (fault.FromAll || slices.Contains(fault.From, from)) && (fault.ToAll || slices.Contains(fault.To, to))
+	}
+	return matches(first, second) || matches(second, first)
+}
+
+// listInterruptions returns the prompt quorums of the candidates other than host that end later than after.
+func (w *worker) listInterruptions(host history.HostID, after history.Time) []candidacy {
+	var quorums []candidacy
 	for _, rival := range w.volume.candidacies {
 		if rival.host == host {
 			continue
 		}
 		for _, quorum := range w.availability.getQuorumTimes(rival.host, w.volume.cell, qualityPrompt).skipTo(after) {
 			if quorum.end > max(after, rival.start) && quorum.end <= rival.end && quorum.end != history.Never {
-				times = append(times, quorum.end)
+				quorums = append(quorums, candidacy{quorum, rival.host})
 			}
 		}
 	}
-	return times
+	return quorums
 }
 
 // listImpairedRivals returns the parts of window in which a candidate other than host ran and asked without a prompt quorum.

@@ -7,8 +7,12 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 )
 
-// writeCheckTolerance covers the rounding of a write check's time in a packed history.
-const writeCheckTolerance = time.Millisecond
+const (
+	// writeCheckTolerance covers the rounding of a write check's time in a packed history.
+	writeCheckTolerance = time.Millisecond
+	// resumptionLimit is how soon after a pause or a partition a suspended term resumes or ends.
+	resumptionLimit = time.Second
+)
 
 // listSuspensions returns the periods after which term resumed.
 func (r *run) listSuspensions(term *history.Term) intervalSet {
@@ -68,9 +72,58 @@ func (w *worker) checkSuspendedEnd(termIndex int) {
 	}
 	window := interval{term.End.Add(-maxRenewalWindow), lost}
 	outageDuration, limit := sumOutages(v.termStates[termIndex].quorumTimes.complement(), window), w.history.Manifest.FailoverTimeout*2/3
-	if outageDuration == 0 || (outageDuration <= limit && !w.mayHaveLostMonitor(term.Host, window, limit)) {
+	switch {
+	case outageDuration > limit:
+	case outageDuration > 0 && w.mayHaveLostMonitor(term.Host, term.End, window, limit):
+		w.counters[counterExcusedByLostMonitor]++
+	default:
 		w.addVolumeFinding(HealthyLeasesLost, v.index, interval{lost, lost},
 			"%s was suspended at %s and lost the lease, although it lacked a voting majority for only %v", term, term.End, outageDuration)
+	}
+}
+
+// checkSuspendedTime runs healthy_leases_lost (P7) and grant_in_5s (P4) on the time in which the term at termIndex was suspended
+// although its holder had a prompt quorum. The last period of P4 lasts until the next term, even if the holder has ended its own.
+func (w *worker) checkSuspendedTime(termIndex int) {
+	v := &w.volume
+	term := &v.terms[termIndex]
+	for _, period := range w.listSuspensions(term) {
+		w.checkSuspension(term, period, period.end)
+	}
+	// An earlier term can still run after a fault outside the model.
+	if term.SuspendedTail > 0 && (termIndex == 0 || v.terms[termIndex-1].End <= term.End) {
+		nextStart := history.Never
+		if termIndex+1 < len(v.terms) {
+			nextStart = v.terms[termIndex+1].Start
+		}
+		w.checkSuspension(term, interval{term.End, v.findFinalEnd(termIndex)}, nextStart)
+	}
+}
+
+// checkSuspension judges one period of term, after which the volume had no valid holder until validAt.
+func (w *worker) checkSuspension(term *history.Term, period interval, validAt history.Time) {
+	v := &w.volume
+	vacancy := interval{period.start, validAt}.intersect(w.window)
+	if vacancy.isEmpty() || vacancy.end.Sub(vacancy.start) <= resumptionLimit {
+		return
+	}
+	index := slices.IndexFunc(v.candidacies, func(c candidacy) bool { return c.host == term.Host && c.start <= term.Start && term.Start <= c.end })
+	if index < 0 {
+		return
+	}
+	vacancy = vacancy.intersect(v.candidacies[index].interval)
+	for _, quorum := range w.findEligibleTimes(term.Host, qualityPrompt).skipTo(vacancy.start) {
+		wait := quorum.intersect(vacancy)
+		if wait.isEmpty() {
+			continue
+		}
+		followsOutage := quorum.start > period.start
+		if late := (interval{wait.start.Add(resumptionLimit), min(wait.end, period.end)}); followsOutage && !late.isEmpty() {
+			w.addVolumeFinding(HealthyLeasesLost, v.index, late, "%s was still suspended at %s, although it could talk to a voting majority since %s", term, late.end, wait.start)
+		}
+		if late := (interval{wait.start.Add(grantLimit), wait.end}); !late.isEmpty() {
+			w.addVolumeFinding(GrantIn5s, v.index, late, "no valid holder from %s to %s, although the suspended %s could talk to a voting majority all that time", wait.start, wait.end, term)
+		}
 	}
 }
 
@@ -85,9 +138,9 @@ func sumOutages(outages intervalSet, window interval) (sum time.Duration) {
 	return sum
 }
 
-// mayHaveLostMonitor reports whether an acceptor in the pod of host became unreachable around window, for over limit. If that
-// was its monitor, a short outage of the cell can prevent the fallback, which is a second fault.
-func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit time.Duration) bool {
+// mayHaveLostMonitor reports whether an acceptor in the pod of host became unreachable before suspendedAt, for over limit around
+// window. If that was its monitor, a short outage of the cell can prevent the fallback (known bug 518).
+func (w *worker) mayHaveLostMonitor(host history.HostID, suspendedAt history.Time, window interval, limit time.Duration) bool {
 	hosts := w.history.Manifest.Hosts
 	for index := range hosts {
 		state := &w.availability.hosts[index]
@@ -96,7 +149,9 @@ func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit 
 		}
 		reachable := state.acceptorActive.intersect(w.availability.network.findUsableTimes(host, history.HostID(index), qualityPrompt))
 		// An owner has long left a monitor that failed earlier, even if that has just returned.
-		outages := slices.DeleteFunc(reachable.complement(), func(outage interval) bool { return outage.start < window.start.Add(-maxRenewalWindow) })
+		outages := slices.DeleteFunc(reachable.complement(), func(outage interval) bool {
+			return outage.start < window.start.Add(-maxRenewalWindow) || outage.start > suspendedAt
+		})
 		if sumOutages(outages, window) > limit {
 			return true
 		}

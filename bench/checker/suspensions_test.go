@@ -117,11 +117,24 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 		{"holder is replaced before its crash", lost, replace(func(f *fixture, _ history.TermRecord) { f.RecordStop(toTime(13), serverA, history.RoleServer) })},
 		{"responsive holder ends its suspended term", lost, func(f *fixture) {
 			f.addMonitoredTerm(20, 12.4).EndByExpiry(toTime(13))
-			f.addTerm(serverB, 21, 70)
+			f.addTerm(serverB, 17, 70)
 		}},
 		{"term ends while it is valid", listChecks(checker.SurvivesMinority, checker.HealthyLeasesLost), func(f *fixture) {
 			f.addMonitoredTerm(20, 12.4).EndByExpiry(toTime(12.2))
-			f.addTerm(serverB, 21, 70)
+			f.addTerm(serverB, 17, 70)
+		}},
+		{"holder is replaced after a pause of 290 ms, and an acceptor fails after its suspension", lost, replace(func(f *fixture, _ history.TermRecord) {
+			f.addPartition(12.45, 30, acceptor0)
+			f.addPause(12, 12.29)
+		})},
+		{"resumption 1 s after a pause", nil, func(f *fixture) { f.addResumedTerm(); f.addPause(11.6, 13) }},
+		{"later resumption", lost, func(f *fixture) { f.addResumedTerm(); f.addPause(11.6, 12.9) }},
+		{"suspension of 5 s without an outage", nil, func(f *fixture) { f.addMonitoredTerm(70, 12, 17, 61) }},
+		{"longer suspension", listChecks(checker.GrantIn5s), func(f *fixture) { f.addMonitoredTerm(70, 12, 17.1, 61) }},
+		{"holder ends its term after a pause, and nobody wins for 5 s", listChecks(checker.GrantIn5s), func(f *fixture) {
+			f.addPause(12, 13)
+			f.addMonitoredTerm(20, 12.4).EndByExpiry(toTime(13))
+			f.addTerm(serverB, 18.1, 70)
 		}},
 		{"run ends during a suspension", nil, func(f *fixture) { f.addMonitoredTerm(70, 59.9) }},
 		{"grant within 5 s of the deadline", nil, func(f *fixture) { f.addMonitoredCrash(); f.addTerm(serverB, 24.9, 70) }},
@@ -133,6 +146,17 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 			f.addTerm(serverB, 19, 70)
 		}},
 	})
+}
+
+func TestLostMonitorIsCounted(t *testing.T) {
+	f := newFixture()
+	f.addMonitoredTerm(20, 12.4)
+	f.addTerm(serverB, 12.5, 70)
+	f.addPartition(11.9, 30, acceptor0)
+	f.addPause(12, 12.29)
+	if count := f.judge(t).Report.ExcusedByLostMonitor; count != 1 {
+		t.Errorf("excused_by_lost_monitor is %d, expected 1", count)
+	}
 }
 
 // The fault of serverA stops excusing findings at about 17 s.

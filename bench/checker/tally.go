@@ -22,6 +22,7 @@ const (
 	counterExcusedByRival
 	counterExcusedByLostRelease
 	counterExcusedByCatchUp
+	counterExcusedByLostMonitor
 	counterFreezesUnobserved
 	counterNeverRecovered
 	counterExpiredInWarmUp

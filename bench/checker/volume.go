@@ -55,7 +55,7 @@ func (w *worker) prepareVolume(volume history.VolumeIndex) {
 	slices.SortStableFunc(w.candidacies.get(volume), func(a, b history.CandidacyChange) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(w.copyStates.get(volume), func(a, b history.CopyState) int { return cmp.Compare(a.At, b.At) })
 	for index := range terms {
-		states[index].quorumTimes = w.availability.getQuorumTimes(terms[index].Host, w.history.Volumes[volume].Cell, qualityTolerated)
+		states[index].quorumTimes = w.availability.getQuorumTimes(terms[index].Host, w.availability.getCell(volume), qualityTolerated)
 		states[index].firstVMAnswer.Store(int64(history.Never))
 	}
 }
@@ -80,7 +80,7 @@ type volumeState struct {
 
 func (r *run) loadVolume(v *volumeState, volume history.VolumeIndex) {
 	*v = volumeState{
-		index: volume, cell: r.history.Volumes[volume].Cell, terms: r.terms.get(volume), termStates: r.getTermStates(volume),
+		index: volume, cell: r.availability.getCell(volume), terms: r.terms.get(volume), termStates: r.getTermStates(volume),
 		candidacies: v.candidacies[:0], inUse: v.inUse[:0],
 	}
 	inUseSince := history.Never
@@ -118,7 +118,7 @@ func (r *run) isVolumeOutOfModel(volume history.VolumeIndex, at history.Time) bo
 	if !a.hasOutOfModel || volume == history.NoVolume {
 		return false
 	}
-	return a.isCellOutOfModel(r.history.Volumes[volume].Cell, at) ||
+	return a.isCellOutOfModel(a.getCell(volume), at) ||
 		slices.ContainsFunc(r.terms.get(volume), func(term history.Term) bool { return a.isHostOutOfModel(term.Host, at) }) ||
 		slices.ContainsFunc(r.candidacies.get(volume), func(change history.CandidacyChange) bool { return a.isHostOutOfModel(change.Host, at) })
 }

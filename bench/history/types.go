@@ -101,6 +101,8 @@ type CellChange struct {
 	Members []HostID `json:"members"`
 	// NextMembers is non-empty while the cell is joint.
 	NextMembers []HostID `json:"next_members,omitempty"`
+	// MovedVolumes vote in this cell from At, instead of the cell of their declaration or of their previous move.
+	MovedVolumes []VolumeIndex `json:"moved_volumes,omitempty"`
 }
 
 // ClockChange states that a host's local clock reads Local at reference time At, and then

@@ -40,6 +40,7 @@ func (h *History) Validate() error {
 	for _, change := range h.Cells {
 		v.checkIndex("cell change", "cell", int(change.Cell), MaxCellCount)
 		v.checkHosts("cell change", slices.Concat(change.Members, change.NextMembers)...)
+		v.checkVolumes("cell change", change.MovedVolumes...)
 	}
 	for index := range h.Faults {
 		fault := &h.Faults[index]

@@ -135,7 +135,7 @@ func printQualifications(output io.Writer, report *checker.Report) {
 }
 
 func printPass(output io.Writer, report *checker.Report) {
-	count := report.SlowLinkLateGrants + report.ExcusedByRival + report.ExcusedByLostRelease + report.ExcusedByCatchUp
+	count := report.SlowLinkLateGrants + report.ExcusedByRival + report.ExcusedByLostRelease + report.ExcusedByCatchUp + report.ExcusedByLostMonitor
 	for name := range report.OutOfModel {
 		count += report.OutOfModel[name] + report.Unchecked[name]
 	}

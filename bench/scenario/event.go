@@ -24,6 +24,7 @@ const (
 	ActionWallStep       Action = "wall_step"
 	ActionAddRack        Action = "add_rack"
 	ActionRetire         Action = "retire"
+	ActionMove           Action = "move"
 )
 
 // Traffic actions.
@@ -158,6 +159,7 @@ var actionKeys = map[Action]keySet{
 	ActionWallStep:    {[]string{"hosts", "by_s"}, []string{"for"}},
 	ActionAddRack:     {[]string{"servers", "pod"}, nil},
 	ActionRetire:      {[]string{"hosts"}, nil},
+	ActionMove:        {[]string{"volumes", "pod"}, nil},
 	ActionLookupSurge: {[]string{"x"}, []string{"for", "volumes"}},
 	ActionHandover:    {[]string{"volumes"}, []string{"for", "to", "over"}},
 	ActionDrain:       {[]string{"hosts"}, []string{"for", "over", "forced"}},

@@ -99,9 +99,9 @@ func (v *validator) checkActionValues(path string, event *Event) {
 	case ActionHold:
 		v.require(event.From != nil && event.To != nil, path, "(hold) needs either hosts, or from and to")
 		v.require(event.Hosts == nil || slices.Equal(event.Hosts, event.From), path, "(hold) has both hosts and from")
-	case ActionAddRack:
+	case ActionAddRack, ActionMove:
 		v.require(v.rackCounts[event.Pod] > 0, path+".pod", "is %q, expected the location of a pod, such as a/p0", event.Pod)
-		for repetition := 0; repetition < event.Repeat.Times && v.err == nil; repetition++ {
+		for repetition := 0; event.Do == ActionAddRack && repetition < event.Repeat.Times && v.err == nil; repetition++ {
 			v.addRack(path+".servers", event.Pod, event.ServerCount)
 		}
 	case ActionHandover:

@@ -40,6 +40,8 @@ func (s *simulation) Execute(command director.Command) {
 		}
 	case director.AddHosts, director.RetireHosts:
 		s.operator.addChange(change{hosts: command.Hosts, isRetirement: command.Kind == director.RetireHosts})
+	case director.MoveVolumes:
+		s.operator.addChange(change{volumes: command.Volumes, pod: command.Name})
 	default:
 		s.fail(fmt.Errorf("the simulator cannot carry out command kind %d", command.Kind))
 	}
@@ -100,5 +102,5 @@ func (s *simulation) GetToken(volume int32) uint64 {
 
 // ListCellMembers implements director.Fleet.
 func (s *simulation) ListCellMembers(volume int32) []int32 {
-	return s.operator.cellHosts[s.volumes[volume].Cell]
+	return s.operator.cellHosts[s.operator.head.FindCell(s.volumes[volume])]
 }

@@ -69,27 +69,40 @@ func requireZero(description string, count int64) error {
 	return nil
 }
 
+// checkMarkedCount is requireZero for a known bug. It fails the test above maxCount, which is three to four times the present count.
+func checkMarkedCount(t *testing.T, description string, count, maxCount int64) error {
+	t.Helper()
+	if count > maxCount {
+		t.Errorf("got %d %s, expected at most %d despite the known bug", count, description, maxCount)
+	}
+	return requireZero(description, count)
+}
+
 func TestDrainOnSaturatedCoresHandsOverInTime(t *testing.T) {
 	t.Parallel()
 	report := judgeOnSharedCores(t, smallDrainScenario, 0.45)
 	if err := requireZero("lost healthy leases", report.HealthyLeasesLost); err != nil {
 		t.Error(err)
 	}
-	testenv.ExpectFailure(t, 56, requireZero("late handovers", report.Violations[checker.ReleaseAtOnce.String()]))
+	testenv.ExpectFailure(t, 56, checkMarkedCount(t, "late handovers", report.Violations[checker.ReleaseAtOnce.String()], 2000))
 }
 
 func TestRetryStormOnSaturatedCoresKeepsPromises(t *testing.T) {
 	t.Parallel()
 	report := judgeOnSharedCores(t, smallRetryStormScenario, 0.16)
-	testenv.ExpectFailure(t, 58, requireZero("lost healthy leases", report.HealthyLeasesLost))
-	testenv.ExpectFailure(t, 58, requireZero("late grants", report.Violations[checker.GrantIn5s.String()]))
+	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "lost healthy leases", report.HealthyLeasesLost, 2000))
+	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "late grants", report.Violations[checker.GrantIn5s.String()], 10_000))
 }
 
 func TestLookupsRecoverAfterSurgeOnSaturatedCores(t *testing.T) {
 	t.Parallel()
 	const maxUnknownShare = 0.01 // It is 0.003 without the surge.
+	const maxMarkedShare = 0.9
 	var err error
-	if share := *judgeOnSharedCores(t, shortSurgeScenario, 0.16).UnknownShareOutsideSurges; share > maxUnknownShare {
+	share := *judgeOnSharedCores(t, shortSurgeScenario, 0.16).UnknownShareOutsideSurges
+	if share > maxMarkedShare {
+		t.Errorf("the unknown share is %.3f, expected at most %g despite the known bug", share, maxMarkedShare)
+	} else if share > maxUnknownShare {
 		err = fmt.Errorf("the unknown share is %.3f outside the surge and the following 2 s, expected at most %g", share, maxUnknownShare)
 	}
 	testenv.ExpectFailure(t, 58, err)

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -16,9 +15,6 @@ func TestServerBesideRelayOnNarrowLinkKeepsLeases(t *testing.T) {
 	t.Parallel()
 	seed := uint64(925)
 	parsed, err := scenario.Load(filepath.Join("..", "..", "scenarios", "narrow-lookups.yaml"), scenario.Options{Seed: &seed})
-	var loss error
-	if count := judgeLayout(t, generateLayout(t, parsed, err)).Report.HealthyLeasesLost; count > 0 {
-		loss = fmt.Errorf("%d healthy leases were lost, expected none", count)
-	}
-	testenv.ExpectFailure(t, 57, loss)
+	count := judgeLayout(t, generateLayout(t, parsed, err)).Report.HealthyLeasesLost
+	testenv.ExpectFailure(t, 57, checkMarkedCount(t, "lost healthy leases", count, 900))
 }

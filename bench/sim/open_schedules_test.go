@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -11,34 +10,61 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// Each file is a reduced random schedule that breaks P4, P5 or P7. Its summary names the cause.
-func TestOpenSchedulesBreakOnlyProgress(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectFailure(t, 61, judgeOpenSchedules(t, "open"))
+// Each file is a reduced random schedule that breaks P4, P5 or P7. Its summary names the cause. Those in this test do so with
+// fewer than one seed in ten, so any change of the datagrams can hide them.
+func TestRareOpenSchedulesBreakOnlyProgress(t *testing.T) {
+	runOpenSchedules(t, "open", func(t *testing.T, path string) {
+		t.Helper()
+		testenv.ExpectIntermittentFailure(t, 61, judgeOpenSchedule(t, path, scenario.Options{}))
+	})
+	runOpenSchedules(t, "open-failover/rare", func(t *testing.T, path string) {
+		t.Helper()
+		testenv.ExpectIntermittentFailure(t, 518, judgeOpenSchedule(t, path, scenario.Options{}))
+	})
 }
 
+// These schedules fail with most seeds. Further ones run until one has failed.
 func TestOpenFailoverSchedulesBreakOnlyProgress(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectFailure(t, 518, judgeOpenSchedules(t, "open-failover"))
+	const maxSeedCount = 30
+	runOpenSchedules(t, "open-failover", func(t *testing.T, path string) {
+		t.Helper()
+		var failure error
+		for seed := uint64(0); failure == nil && seed < maxSeedCount; seed++ {
+			failure = judgeOpenSchedule(t, path, scenario.Options{Seed: &seed})
+		}
+		testenv.ExpectFailure(t, 518, failure)
+	})
 }
 
-func judgeOpenSchedules(t *testing.T, directory string) error {
+func runOpenSchedules(t *testing.T, directory string, run func(t *testing.T, path string)) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join("testdata", directory, "*.yaml"))
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d schedules: %v", len(paths), err)
 	}
-	var failures []error
 	for _, path := range paths {
-		parsed, err := scenario.Load(path, scenario.Options{})
-		for _, violation := range judgeLayout(t, generateLayout(t, parsed, err)).Violations {
-			switch violation.Check {
-			case checker.GrantIn5s, checker.ReleaseAtOnce, checker.HealthyLeasesLost:
-				failures = append(failures, fmt.Errorf("%s: %s", path, violation.Check))
-			default:
-				t.Error(violation)
-			}
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			run(t, path)
+		})
+	}
+}
+
+// judgeOpenSchedule returns a violation of P4, P5 or P7. Even then, every volume must have a primary again at the end.
+func judgeOpenSchedule(t *testing.T, path string, options scenario.Options) (failure error) {
+	t.Helper()
+	parsed, err := scenario.Load(path, options)
+	result := judgeLayout(t, generateLayout(t, parsed, err))
+	for _, violation := range result.Violations {
+		switch violation.Check {
+		case checker.GrantIn5s, checker.ReleaseAtOnce, checker.HealthyLeasesLost:
+			failure = fmt.Errorf("seed %d: %s", parsed.Seed, violation.Check)
+		default:
+			t.Error(violation)
 		}
 	}
-	return errors.Join(failures...)
+	if count := result.Report.VolumesNeverRecovered; failure != nil && count > 0 {
+		t.Errorf("seed %d: %d volumes have no primary at the end, expected 0", parsed.Seed, count)
+	}
+	return failure
 }

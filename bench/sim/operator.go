@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"time"
 
+	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/cluster"
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
@@ -22,9 +24,10 @@ const (
 
 var errRunEnded = errors.New("the run has ended")
 
-// change adds or retires the acceptors of hosts.
+// change adds or retires the acceptors of hosts or, if pod is not empty, moves volumes there.
 type change struct {
-	hosts                    []int32
+	hosts, volumes           []int32
+	pod                      string
 	isRetirement, isDeclared bool
 }
 
@@ -36,10 +39,11 @@ type operator struct {
 	// startedMap is the version that enrols the initial acceptors.
 	startedMap, head *placement.Map
 	// chain is indexed by version, and cellHosts by the cells of head.
-	chain     map[uint64]placement.SignedMap
-	cellHosts [][]int32
-	isMember  []bool
-	cells     *cluster.CellRecorder
+	chain        map[uint64]placement.SignedMap
+	cellHosts    [][]int32
+	isMember     []bool
+	cells        *cluster.CellRecorder
+	movedVolumes map[placement.VolumeKey]history.VolumeIndex
 
 	// changes holds the running change and the waiting ones.
 	changes []change
@@ -58,6 +62,7 @@ func newOperator(s *simulation) (*operator, error) {
 		return nil, err
 	}
 	o := &operator{sim: s, startedMap: started, chain: map[uint64]placement.SignedMap{}, cells: s.cluster.NewCellRecorder(s.recorders[0])}
+	o.movedVolumes = map[placement.VolumeKey]history.VolumeIndex{}
 	for _, host := range s.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
 	}
@@ -130,6 +135,9 @@ func (o *operator) runStep() (controller.Status, error) {
 // declareChange commits the topology after current. It declares lost the retired acceptors that are off.
 func (o *operator) declareChange(current change) error {
 	s := o.sim
+	if current.pod != "" {
+		return o.declareMove(current)
+	}
 	var lost []placement.MemberID
 	for _, index := range current.hosts {
 		o.isMember[index] = !current.isRetirement
@@ -146,14 +154,26 @@ func (o *operator) declareChange(current change) error {
 	return o.controller.DeclareTopology(s.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] }))
 }
 
+func (o *operator) declareMove(current change) error {
+	var references []placement.VolumeRef
+	for _, volume := range current.volumes {
+		reference := o.sim.volumes[volume]
+		references, o.movedVolumes[reference.Key] = append(references, reference), history.VolumeIndex(volume)
+	}
+	return o.controller.DeclareMoves(references, []string{current.pod})
+}
+
 // StoreMap implements controller.Environment.
 func (o *operator) StoreMap(signed placement.SignedMap) error {
-	s, m := o.sim, signed.Map
+	s, m, previous := o.sim, signed.Map, cmp.Or(o.head, signed.Map)
 	o.head, o.chain[m.Version], o.cellHosts = m, signed, nil
 	for _, cell := range m.Cells {
 		o.cellHosts = append(o.cellHosts, s.cluster.ListMemberHosts(cell.Members))
 	}
 	o.cells.ObserveCommit(s.getTime(), m)
+	for _, rebinding := range placement.ListRebindings(previous, m) {
+		o.cells.RecordMove(s.getTime(), o.movedVolumes[rebinding.Key], rebinding.To)
+	}
 	return nil
 }
 

@@ -42,3 +42,15 @@ func TestContentionUnderJitter(t *testing.T) {
 		})
 	}
 }
+
+func TestMovedVolumesOutliveTheirPod(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse([]byte(`{schema: 1, duration_s: 100, timing: {lease_s: 3, renew_s: 1, failover_timeout_s: 0.45},
+topology: {zones: [{name: a, pods: [{count: 2, racks: [1, 1, 1]}]}], vms: 1},
+volumes: {count: 12, secondary: {same_pod: 0, other_pod: 1, other_zone: 0}}, lookups: {vm_per_s: 5},
+events: [{at: 1, do: move, volumes: all, pod: a/p1}, {at: 80, do: power_off, hosts: a/p0}]}`), scenario.Options{})
+	result := judgeLayout(t, generateLayout(t, parsed, err))
+	if report := result.Report; result.HasViolation() || report.VolumesNeverRecovered > 0 || report.TakeoverLagMs.Count == 0 {
+		t.Errorf("%d takeovers, %d volumes without a primary at the end, and the violations %v", report.TakeoverLagMs.Count, report.VolumesNeverRecovered, result.Violations)
+	}
+}

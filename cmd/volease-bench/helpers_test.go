@@ -23,17 +23,19 @@ const runTimeout = 3 * time.Minute
 type benchRun struct {
 	t                                     *testing.T
 	binary, scenarioPath, outputDirectory string
+	// stateDirectory is that of the latest start.
+	stateDirectory string
 	// prefix is the command under which the run starts, if any.
 	prefix      []string
 	isSimulated bool
 }
 
 // newBenchRun writes a scenario that consists of testdata/base.yaml and addition. The nodes write their
-// histories to mapped files, so on a busy disk they would stall.
+// histories to mapped files, so on a busy disk they would stall. Only the acceptors' state is on the disk.
 func newBenchRun(t *testing.T, addition string) *benchRun {
 	t.Helper()
 	directory := testenv.CreateMemoryDirectory(t)
-	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), nil, false}
+	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), "", nil, false}
 	if err := os.WriteFile(run.scenarioPath, []byte(readFile(t, "testdata/base.yaml")+addition), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +44,8 @@ func newBenchRun(t *testing.T, addition string) *benchRun {
 
 func (r *benchRun) start() *testenv.Process {
 	r.t.Helper()
-	return r.startCommand("run", r.scenarioPath, "--out", r.outputDirectory)
+	r.stateDirectory = r.t.TempDir()
+	return r.startCommand("run", r.scenarioPath, "--out", r.outputDirectory, "--state-directory", r.stateDirectory)
 }
 
 func (r *benchRun) startCommand(arguments ...string) *testenv.Process {

@@ -49,6 +49,7 @@ It reduces each failing schedule and writes it as a scenario file, which "run --
 	flags.BoolVar(&options.seeds.IsDense, "dense", false, "draw more faults, candidates and handovers per schedule")
 	flags.BoolVar(&options.seeds.HasGenerations, "generations", false, "give each volume two copies with generations")
 	flags.BoolVar(&options.seeds.HasFailover, "failover", false, "give the servers a failover timeout")
+	flags.BoolVar(&options.seeds.HasTransitions, "transitions", false, "draw few racks, round trips of up to 100 ms, moves and drains")
 	flags.Uint64Var(&options.maxFailures, "max-failures", 20, "stop after this many failing schedules")
 	flags.StringVar(&options.outputDirectory, "out", filepath.Join("out", "random"), "`directory` for the failing schedules")
 	return command
@@ -76,6 +77,7 @@ func searchSchedules(ctx context.Context, options searchOptions, output, progres
 		totals.TermCount, totals.TakeoverCount, totals.HandoverCount, totals.LookupCount)
 	fmt.Fprintf(output, "late grants that are no violation: %d behind a faulty third candidate, %d behind an undelivered release, %d behind a catch-up, %d on slow links\n",
 		totals.FaultyRivalCount, totals.LostReleaseCount, totals.CatchUpCount, totals.SlowLinkCount)
+	fmt.Fprintf(output, "terms that ended in a short outage without their monitor: %d\n", totals.LostMonitorCount)
 	fmt.Fprintf(output, "tokens out of order after wall clocks differed by more than a restart wait: %d\n", totals.UnorderedTokenCount)
 	if ctx.Err() == nil && totals.FailureCount > 0 {
 		return errViolation

@@ -23,7 +23,7 @@ type runMode func(ctx context.Context, layout *scenario.Fleet, outputDirectory s
 
 type runOptions struct {
 	scenario.Options
-	outputDirectory, mode, tracePath string
+	outputDirectory, stateDirectory, mode, tracePath string
 }
 
 func newRunCommand() *cobra.Command {
@@ -50,6 +50,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.FullScale, "full-scale", false, "merge the file's full_scale section over it")
 	flags.Uint64Var(&seed, "seed", 0, "replace the file's seed")
 	flags.StringVar(&options.tracePath, "trace", "", "with --mode sim, write every protocol message to this `file`")
+	flags.StringVar(&options.stateDirectory, "state-directory", "", "empty `directory` for the acceptors' state, if the output is on a tmpfs")
 	return command
 }
 
@@ -62,7 +63,7 @@ func (o runOptions) selectMode() (runMode, error) {
 	case o.tracePath != "":
 		return nil, errors.New("--trace needs --mode sim")
 	default:
-		return runProcesses, nil
+		return o.runProcesses, nil
 	}
 }
 
@@ -100,14 +101,14 @@ func runScenario(path string, options runOptions, output, progress io.Writer) er
 	return writeReport(options.outputDirectory, output)
 }
 
-func runProcesses(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error {
+func (o runOptions) runProcesses(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error {
 	getAddress, reservation, err := launcher.ReserveLoopbackAddresses(layout.Scenario.Seed)
 	if err != nil {
 		return err
 	}
 	defer reservation.Close()
 	return launcher.Run(ctx, launcher.Config{
-		Layout: layout, OutputDirectory: outputDirectory, Progress: progress,
+		Layout: layout, OutputDirectory: outputDirectory, StateDirectory: o.stateDirectory, Progress: progress,
 		NodeArguments: []string{programName, nodeCommandName}, GetAddress: getAddress,
 	})
 }

@@ -113,7 +113,7 @@ func TestNodesWriteNoFile(t *testing.T) {
 	for _, trace := range traces {
 		if trace.role != "" {
 			nodeCount++
-			checkFileChanges(t, trace.role, collectFileChanges(traces, trace), run.outputDirectory)
+			checkFileChanges(t, trace.role, collectFileChanges(traces, trace), run)
 		}
 	}
 	if nodeCount != report.ProcessCount || report.TakeoverLagMs.Count == 0 {
@@ -122,15 +122,15 @@ func TestNodesWriteNoFile(t *testing.T) {
 	t.Logf("traced %d nodes with %d threads during %d takeovers", nodeCount, len(traces), report.TakeoverLagMs.Count)
 }
 
-func checkFileChanges(t *testing.T, role string, changes []string, outputDirectory string) {
+func checkFileChanges(t *testing.T, role string, changes []string, run *benchRun) {
 	t.Helper()
 	historyCount, renameCount := 0, 0
 	var stateWrites []string
 	for _, change := range changes {
 		switch {
-		case strings.Contains(change, filepath.Join(outputDirectory, "history")):
+		case strings.Contains(change, filepath.Join(run.outputDirectory, "history")):
 			historyCount++
-		case role != "acceptor" || !strings.Contains(change, filepath.Join(outputDirectory, "cluster")):
+		case role != "acceptor" || !strings.Contains(change, run.stateDirectory):
 			t.Errorf("a process of role %s changed a file: %s", role, change)
 		case strings.HasPrefix(change, "rename"):
 			renameCount++

@@ -123,6 +123,8 @@ func recordRun(t *testing.T, directory string, w workload) {
 	background.Go(func() { c.repeatLookupCommand(ctx) })
 	delays := make(chan hostDelays, 1)
 	background.Go(func() { delays <- measureHostDelays(ctx) })
+	overloads := make(chan []interval, 1)
+	background.Go(func() { overloads <- c.measureOverloads(ctx) })
 	background.Go(c.rotateKey)
 	time.Sleep(time.Second)
 	hasLapsedRecords := false
@@ -151,7 +153,7 @@ func recordRun(t *testing.T, directory string, w workload) {
 	for _, n := range c.agents {
 		c.killProcess(n, n.agent)
 	}
-	c.hostDelays = <-delays
+	c.hostDelays, c.Overloads = <-delays, <-overloads
 	for _, stall := range c.Stalls {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}

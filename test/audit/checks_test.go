@@ -168,13 +168,16 @@ func (h *history) findLatestEnd(term *claim) instant {
 }
 
 // findHandoverDeadline returns by when another server must hold the released term's volume. A third candidate that
-// loses its quorum may have proposed, and then blocks the volume for a first grant.
+// loses its quorum may have proposed, and then blocks the volume for a first grant (known bug 60).
 func (h *history) findHandoverDeadline(term *claim) instant {
 	deadline := term.releasedAt + releaseLimit
 	for _, f := range h.Faults {
 		isNear := f.Kind != faultSeparated && f.Node != term.node && (f.Start-term.releasedAt).Abs() <= releaseLimit
 		for _, c := range h.claims[term.volume] {
 			if !isNear || c.node != f.Node || f.Start < c.requestedAt || f.Start > min(c.endedBy, c.processEnd+time.Second) {
+				continue
+			}
+			if f.Kind == faultStopped && !isAgent(c.node) && h.findEffectiveStart(f) < term.releasedAt {
 				continue
 			}
 			limit := interruptedReleaseLimit
@@ -224,7 +227,7 @@ func (h *history) checkReleaseDelay(r *result) {
 		r.expect(isPrompt, term.volume, term.releasedAt, "no grant to another server within 1 s after the release by %s", term.node)
 	})
 	if slices.Sort(delays); len(delays) > 0 {
-		r.note = fmt.Sprintf("(median %s, p99 %s, maximum %s; late: %d with an interrupted rival)",
+		r.note = fmt.Sprintf("(median %s, p99 %s, maximum %s; late: %d with an interrupted rival, known bug 60)",
 			delays[len(delays)/2], delays[len(delays)*99/100], slices.Max(delays), excusedCount)
 	}
 }

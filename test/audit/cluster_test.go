@@ -208,8 +208,12 @@ func (c *cluster) getBinary(n *node) string {
 }
 
 func (c *cluster) startAcceptor(n *node) {
-	n.process = c.startProcess(n, exec.Command(c.getBinary(n), "acceptor", "--config", c.getPath("cluster/"+n.name+".acceptor.yaml"),
-		"--state-directory", c.getPath(n.name+".state"), "--keyring-file", c.getPath("cluster/keyring.yaml")))
+	command := exec.Command(c.getBinary(n), "acceptor", "--config", c.getPath("cluster/"+n.name+".acceptor.yaml"),
+		"--state-directory", c.getPath(n.name+".state"), "--keyring-file", c.getPath("cluster/keyring.yaml"))
+	if c.usesFastFailover {
+		command.Args = append(command.Args, "--metrics-listen", n.getMetricsAddress())
+	}
+	n.process = c.startProcess(n, command)
 }
 
 func (c *cluster) startAgent(n *node) {

@@ -13,12 +13,14 @@ const (
 	failoverTimeout = 450 * time.Millisecond
 	// maxToleratedFault is the longest pause or partition that must not end a term with fast failover.
 	maxToleratedFault = 300 * time.Millisecond
-	// failoverLimit is the time from a fault to the next grant. A plain term of the workload takes at least 2.8 s.
-	failoverLimit = time.Second
+	// promisedFailoverTime limits the median time from a fault to the next grant. failoverLimit limits every such time, and adds
+	// maxPromptDelay for each of the eight wake-ups from the beacon to the client's record.
+	promisedFailoverTime = 600 * time.Millisecond
+	failoverLimit        = promisedFailoverTime + 8*maxPromptDelay
+	// maxTimeoutDecay is the time after a server's pause in which its failover timeout can still be longer (F14).
+	maxTimeoutDecay = 5 * time.Second
 	// settleDuration is the time without faults after which a server is expected to have a monitor again.
 	settleDuration = 3 * time.Second
-	// maxUnresumedPercent allows for the terms that were moving to another group when they were suspended (F7).
-	maxUnresumedPercent = 2
 )
 
 // failoverChecks apply only to a workload with fast failover.
@@ -54,10 +56,18 @@ func (h *history) mayBeSuspendedByFault(term *claim, call interval) bool {
 		!slices.ContainsFunc(term.validPeriods, func(period interval) bool { return period.Start <= call.Start && call.End <= period.End })
 }
 
-// checkFailoverTime shows that the other checks have judged early takeovers. A server may be in a fallback
-// without any fault, if its CPU is busy, so only half of the takeovers must be within failoverLimit.
+// mayDelayFailover reports whether a limit of docs/design/failover.md applies to f: a recent fault of its node, or an overload
+// that the acceptors have reported.
+func (h *history) mayDelayFailover(f fault) bool {
+	return h.hasFault(f.Node, interval{f.Start - maxTimeoutDecay, f.Start - 1}, faultStopped, faultCutOff) ||
+		slices.ContainsFunc(h.Overloads, interval{f.Start - settleDuration, f.Start}.intersects)
+}
+
+// checkFailoverTime judges each takeover, except those of mayDelayFailover. The median of all shows that the other checks have
+// judged early takeovers.
 func (h *history) checkFailoverTime(r *result) {
-	var delays []time.Duration
+	var delays, judgedDelays []time.Duration
+	lateCount := 0
 	for _, f := range h.Faults {
 		if !h.usesFastFailover(f.Node) || f.Kind == faultSeparated || f.End-f.Start < failoverRoundDuration || !h.isSettled(f) {
 			continue
@@ -67,37 +77,39 @@ func (h *history) checkFailoverTime(r *result) {
 				return
 			}
 			window := interval{f.Start - settleDuration, f.Start + failoverLimit}
-			if slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool { return c.node != f.Node && h.isCandidate(c, window) }) {
-				delays = append(delays, min(next.grantedBy, f.End)-f.Start-h.sumStalls(interval{f.Start, window.End}))
+			if !slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool { return c.node != f.Node && h.isCandidate(c, window) }) {
+				return
+			}
+			delay := min(next.grantedBy, f.End) - h.findEffectiveStart(f) - h.sumStalls(interval{f.Start, window.End})
+			if delays = append(delays, delay); !h.mayDelayFailover(f) {
+				judgedDelays = append(judgedDelays, delay)
+				r.expect(delay <= failoverLimit, term.volume, f.Start, "no grant within %s after the fault of %s", failoverLimit, f.Node)
+			} else if delay > failoverLimit {
+				lateCount++
 			}
 		})
 	}
-	if slices.Sort(delays); len(delays) > 0 {
-		median := delays[len(delays)/2]
-		r.expect(median <= failoverLimit, 0, h.Start, "the median of %d takeovers came %s after the fault", len(delays), median)
-		promptCount, _ := slices.BinarySearch(delays, failoverLimit)
-		r.note = fmt.Sprintf("(%d takeovers: median %s, %d slow; %d suspensions)", len(delays), median, len(delays)-promptCount, len(h.events[kindSuspended]))
+	for limit, sample := range map[time.Duration][]time.Duration{failoverLimit: delays, promisedFailoverTime: judgedDelays} {
+		if slices.Sort(sample); len(sample) > 0 {
+			median := sample[len(sample)/2]
+			r.expect(median <= limit, 0, h.Start, "the median of %d takeovers came %s after the fault, expected at most %s", len(sample), median, limit)
+		}
 	}
+	r.note = fmt.Sprintf("(%d takeovers within %s; %d after an overload or another fault, %d of them late; %d suspensions)",
+		len(judgedDelays), slices.Max(append(judgedDelays, 0)), len(delays)-len(judgedDelays), lateCount, len(h.events[kindSuspended]))
 }
 
 // checkResumptions judges the terms with their full duration in MajorityPause, all of whose losses P7 excuses as an outage.
 func (h *history) checkResumptions(r *result) {
 	pause := h.MajorityPause
-	var terms, lost []*claim
 	h.visitTerms(func(term, _ *claim) {
 		isEstablished := term.grantedBy <= pause.Start-h.Lease/2 && term.getEnd() > pause.Start
 		if !h.usesFastFailover(term.node) || !isEstablished || h.hasFault(term.node, pause, faultStopped, faultCutOff) {
 			return
 		}
-		if terms = append(terms, term); term.hasExpired && term.deadline < min(pause.End+renewalLimit, term.releasedAt) {
-			lost = append(lost, term)
-		}
+		isLost := term.hasExpired && term.deadline < min(pause.End+renewalLimit, term.releasedAt)
+		r.expect(!isLost, term.volume, term.deadline, "the term of %s did not outlast a pause of the acceptors", term.node)
 	})
-	for _, term := range terms {
-		r.expect(100*len(lost) <= maxUnresumedPercent*len(terms) || !slices.Contains(lost, term), term.volume, term.deadline,
-			"the term of %s did not outlast a pause of the acceptors", term.node)
-	}
-	r.note = fmt.Sprintf("(%d terms ended)", len(lost))
 }
 
 // isSettled reports whether neither the node of f nor an acceptor had another fault shortly before it.
@@ -131,9 +143,11 @@ func TestChecksFailAcrossSuspensions(t *testing.T) {
 		"answer during a suspension": {"P6 stale answer", func(s *sample) {
 			s.first = slices.Insert(s.first, 2, event{Kind: kindSuspended, Token: 5, Start: 2000 * ms, End: 2100 * ms})
 		}},
-		"answer after the last valid instant": {"P6 stale answer", func(s *sample) { s.observer[0].Start, s.observer[0].End = 5410*ms, 5420*ms }},
-		"short pause ends the term":           {"P7 lost lease", func(s *sample) { s.Faults[0].End = 5300 * ms }},
-		"slow takeover":                       {"failover time", func(s *sample) { s.second[1].End = 6001 * ms }},
+		"answer after the last valid instant":  {"P6 stale answer", func(s *sample) { s.observer[0].Start, s.observer[0].End = 5410*ms, 5420*ms }},
+		"short pause ends the term":            {"P7 lost lease", func(s *sample) { s.Faults[0].End = 5300 * ms }},
+		"takeover after 700 ms":                {"failover time", func(s *sample) { s.second[1].End = 5700 * ms }},
+		"takeover after 700 ms in an overload": {"", func(s *sample) { s.second[1].End, s.Overloads = 5700*ms, []interval{{3000 * ms, 3500 * ms}} }},
+		"slow takeover":                        {"failover time", func(s *sample) { s.second[1].End = 6001 * ms }},
 	} {
 		s := newSample()
 		s.replaceHungHolder()

@@ -46,6 +46,8 @@ type manifest struct {
 	LossPeriods []interval
 	// MajorityPause is a pause of most acceptors that plain leases survive, or empty.
 	MajorityPause interval
+	// In Overloads, an acceptor reported a late beacon, a hold-down or a server in a fallback.
+	Overloads []interval
 	// Drains holds, by agent, the time from the start of each `volease drain` to the end of its `--resume`.
 	Drains map[string][]interval
 	// FastFailoverNodes has the names of the servers and agents whose terms can be suspended.

@@ -63,6 +63,9 @@ func (c *cell) checkContests(volumeCount int, lossShare float64, ending termEndi
 		return !slices.ContainsFunc(contests, func(contest *contest) bool { return !contest.isDecided() })
 	})
 	lost := slices.DeleteFunc(contests, func(contest *contest) bool { return !contest.standbys[1-ending.expectedRank].IsHeld() })
+	if maxCount := 1 + volumeCount/20; len(lost) > maxCount {
+		c.t.Errorf("rank %d lost %d contests, expected at most %d despite known bug 63", ending.expectedRank, len(lost), maxCount)
+	}
 	if len(lost) > 0 {
 		return fmt.Errorf("rank %d lost %d of %d contests, expected none", ending.expectedRank, len(lost), volumeCount)
 	}

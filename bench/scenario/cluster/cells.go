@@ -61,7 +61,12 @@ func (r *CellRecorder) RecordPublishedCells(at history.Time, getStoredVersion fu
 	return len(r.unpublishedCells) > 0
 }
 
-func (r *CellRecorder) recordCell(at history.Time, id placement.CellID) {
+// RecordMove records that volume votes in cell id from the version that ObserveCommit has just taken.
+func (r *CellRecorder) RecordMove(at history.Time, volume history.VolumeIndex, id placement.CellID) {
+	r.recordCell(at, id, volume)
+}
+
+func (r *CellRecorder) recordCell(at history.Time, id placement.CellID, movedVolumes ...history.VolumeIndex) {
 	listHostIDs := func(members []placement.MemberID) (hosts []history.HostID) {
 		for _, host := range r.cluster.ListMemberHosts(members) {
 			hosts = append(hosts, history.HostID(host))
@@ -69,5 +74,7 @@ func (r *CellRecorder) recordCell(at history.Time, id placement.CellID) {
 		return hosts
 	}
 	cell := &r.head.Cells[id]
-	r.recorder.RecordCell(history.CellChange{At: at, Cell: int32(id), Members: listHostIDs(cell.Members), NextMembers: listHostIDs(cell.NextMembers)})
+	r.recorder.RecordCell(history.CellChange{
+		At: at, Cell: int32(id), Members: listHostIDs(cell.Members), NextMembers: listHostIDs(cell.NextMembers), MovedVolumes: movedVolumes,
+	})
 }

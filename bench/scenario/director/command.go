@@ -95,6 +95,8 @@ const (
 	// procedure. Their replicas have already been moved. When the change is complete, the
 	// Fleet calls Director.FinishRetirement, which stops the hosts.
 	RetireHosts
+	// MoveVolumes moves Volumes to the cells of the pod in Name, with the product's own procedure.
+	MoveVolumes
 )
 
 // ReplicaState is what a server does about one volume.

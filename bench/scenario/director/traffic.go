@@ -24,6 +24,10 @@ func (d *Director) runTraffic(event occurrence) {
 		d.runDrain(event)
 	case scenario.ActionRebalance:
 		d.runRebalance(event)
+	case scenario.ActionMove:
+		d.spreadVolumes(event, d.listVolumes(event.Volumes), window, func(_ occurrence, volumes []int32) {
+			d.execute(Command{Kind: MoveVolumes, Host: NoHost, Volumes: volumes, Name: event.Pod})
+		})
 	case scenario.ActionCreate:
 		count := scenario.RoundShare(event.Share, d.scenario.Volumes.Count)
 		d.spreadVolumes(event, make([]int32, count), window, d.createVolumes)

@@ -38,7 +38,7 @@ func (o *mapOperator) recordPublishedCells() (hasUnpublished bool) {
 	getStoredVersion := func(host int32) uint64 {
 		if _, isKnown := versions[host]; !isKnown {
 			versions[host] = 0 // A wiped acceptor has no file.
-			if m, err := acceptornode.ReadStoredMap(l.files.getStateDirectory(host), l.cluster.PublicKey); err == nil {
+			if m, err := acceptornode.ReadStoredMap(l.getStateDirectory(host), l.cluster.PublicKey); err == nil {
 				versions[host] = m.Version
 			}
 		}

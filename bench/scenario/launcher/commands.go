@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"errors"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
@@ -34,6 +35,8 @@ func (l *launcher) Execute(command director.Command) {
 		l.wakeVMs()
 	case director.AddHosts, director.RetireHosts:
 		l.operator.changeMembers(command.Hosts, command.Kind == director.AddHosts)
+	case director.MoveVolumes:
+		l.fail(errors.New("the event move needs --mode sim"))
 	default:
 		if h := l.hosts[command.Host]; h != nil {
 			if command.IsOrderedLast {

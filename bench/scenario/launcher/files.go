@@ -44,7 +44,9 @@ func (f clusterFiles) getReaderKeyringPath(host int32) string {
 
 func (f clusterFiles) getOwnerPath(host int32) string { return f.getPath("server-%d.owner", host) }
 
-func (f clusterFiles) getStateDirectory(host int32) string { return f.getPath("acceptor-%d", host) }
+func (l *launcher) getStateDirectory(host int32) string {
+	return filepath.Join(l.config.StateDirectory, fmt.Sprint("acceptor-", host))
+}
 
 // writeClusterFiles writes the keyrings and the first map.
 func (l *launcher) writeClusterFiles() error {

@@ -94,7 +94,7 @@ func (h *host) execute(command director.Command) {
 
 func (h *host) start(command director.Command) {
 	if command.WipesDisk {
-		h.launcher.fail(os.RemoveAll(h.launcher.files.getStateDirectory(h.index)))
+		h.launcher.fail(os.RemoveAll(h.launcher.getStateDirectory(h.index)))
 	}
 	if command.IsPowerCycle {
 		h.recordClock(h.shared.Clock.Restart(powerOnInstant, h.getClockRate()))

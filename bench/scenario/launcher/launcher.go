@@ -17,6 +17,7 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ var errRunComplete = errors.New("the run is complete")
 type Config struct {
 	Layout          *scenario.Fleet
 	OutputDirectory string
+	// StateDirectory is an empty directory for the acceptors' state. The default is ClusterDirectoryName in the output.
+	StateDirectory string
 	// NodeArguments is the command line of a node, starting with the program name. The node's
 	// name is appended.
 	NodeArguments []string
@@ -78,7 +81,7 @@ type launcher struct {
 	operator   *mapOperator
 	// copies is nil unless the scenario has generations. It is set before any server starts.
 	copies *copyStore
-	// hasEphemeralState is set if the file system of the output directory cannot keep a directory ID (M1).
+	// hasEphemeralState is set if the file system of Config.StateDirectory cannot keep a directory ID (M1).
 	hasEphemeralState bool
 	// hosts is indexed by host, and nil for the hosts of other machines.
 	hosts []*host
@@ -129,6 +132,9 @@ func (l *launcher) prepare() (err error) {
 		return err
 	}
 	l.files = clusterFiles(filepath.Join(l.config.OutputDirectory, ClusterDirectoryName))
+	if l.config.StateDirectory, err = filepath.Abs(cmp.Or(l.config.StateDirectory, string(l.files))); err != nil {
+		return err
+	}
 	if l.cluster, err = cluster.New(l.layout, l.config.GetAddress); err != nil {
 		return err
 	}
@@ -150,7 +156,7 @@ func (l *launcher) prepare() (err error) {
 	if err := l.writeClusterFiles(); err != nil {
 		return err
 	}
-	l.hasEphemeralState = errors.Is(statefile.CheckDurable(string(l.files)), statefile.ErrEphemeral)
+	l.hasEphemeralState = errors.Is(statefile.CheckDurable(l.config.StateDirectory), statefile.ErrEphemeral)
 	l.operator = newMapOperator(l)
 	if l.log, err = openNodeLog(filepath.Join(l.config.OutputDirectory, NodeLogName)); err != nil {
 		return err

@@ -21,7 +21,7 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 	}
 	switch role {
 	case history.RoleAcceptor:
-		spec.Name, spec.StateDirectory = l.cluster.GetAcceptor(index).Name, l.files.getStateDirectory(index)
+		spec.Name, spec.StateDirectory = l.cluster.GetAcceptor(index).Name, l.getStateDirectory(index)
 		spec.HasEphemeralState = l.hasEphemeralState
 	case history.RoleVM:
 		spec.KeyringFile = l.files.getReaderKeyringPath(index)

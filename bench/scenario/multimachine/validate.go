@@ -57,7 +57,7 @@ func findObstacle(event *scenario.Event, isExternal bool) string {
 		}
 	case scenario.ActionRebalance:
 		return "the forecast of the packed histories would miss its handovers"
-	case scenario.ActionAddRack, scenario.ActionRetire:
+	case scenario.ActionAddRack, scenario.ActionRetire, scenario.ActionMove:
 		return "only machine 0 would learn when the change of the map is complete"
 	case scenario.ActionHold, scenario.ActionReplay:
 		return storesDatagrams

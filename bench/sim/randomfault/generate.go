@@ -42,6 +42,9 @@ func (s Schedule) FormatScenario() string {
 	return text.String()
 }
 
+// maxRoundTripMs is the longest round trip with which the time limits of P4 and P5 apply.
+const maxRoundTripMs = 100
+
 // shape is a tiny topology.
 type shape struct {
 	zones string
@@ -62,6 +65,16 @@ var shapes = []shape{
 		"{name: c, pods: [{count: 1, racks: [1, 1]}]}]", []string{"a/p0", "b/p0", "c/p0"}, 8},
 }
 
+// In fewRackShapes, one rack can have a cell's majority or all of it. Their racks have up to three acceptors.
+var fewRackShapes = []shape{
+	{"[{name: a, pods: [{count: 1, racks: [2, 2]}]}]", []string{"a/p0"}, 3},
+	{"[{name: a, pods: [{count: 1, racks: [3, 2]}]}]", []string{"a/p0"}, 3},
+	{"[{name: a, pods: [{count: 2, racks: [2, 1]}]}]", []string{"a/p0", "a/p1"}, 5},
+	{"[{name: a, pods: [{count: 2, racks: [3, 2]}]}]", []string{"a/p0", "a/p1"}, 8},
+	{"[{name: a, pods: [{count: 1, racks: [2, 2, 1]}, {count: 1, racks: [3]}]}]", []string{"a/p0"}, 6},
+	{"[{name: a, pods: [{count: 1, racks: [2, 1]}]}, {name: b, pods: [{count: 1, racks: [1, 1, 1]}]}]", []string{"a/p0", "b/p0"}, 5},
+}
+
 // timing is a lease duration and a renewal interval, in seconds.
 type timing struct{ lease, renew float64 }
 
@@ -78,6 +91,8 @@ type Options struct {
 	HasGenerations bool
 	// HasFailover gives the servers a failover timeout, and half of the faults a duration near that.
 	HasFailover bool
+	// HasTransitions selects few racks, round trips of up to 100 ms, moves and the product's drain. The timing is the default one.
+	HasTransitions bool
 }
 
 // generator draws one schedule.
@@ -96,15 +111,18 @@ type generator struct {
 	times    []float64
 	step     Step
 	setCount int
-	// hasMapChange is set once the schedule has an add_rack or a retire event.
-	hasMapChange bool
+	// hasMapChange is set once the schedule has an add_rack or a retire event, and hasMove once it has a move.
+	hasMapChange, hasMove bool
 }
 
 // Generate returns the schedule of seed: up to 10 steps on at most 14 servers, and then time to recover.
 func Generate(seed uint64, options Options) Schedule {
 	g := &generator{Options: options, seed: seed, random: scenario.NewRandom(seed, "random schedule", 0)}
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
-	if g.Background != "" {
+	if g.HasTransitions {
+		g.shape = pick(g, fewRackShapes...)
+	}
+	if g.Background != "" || g.HasTransitions {
 		g.timing = timings[0]
 	}
 	if g.HasFailover {
@@ -153,6 +171,9 @@ func (g *generator) getDuration() float64 {
 	if g.hasMapChange {
 		duration += g.timing.lease
 	}
+	if g.hasMove {
+		duration = max(duration, slices.Max(g.times)+g.timing.lease)
+	}
 	return duration
 }
 
@@ -164,6 +185,12 @@ func (g *generator) drawFleet() string {
 	if g.HasGenerations {
 		candidateCount = 2
 	}
+	acceptorsPerRack, podRoundTrip, zoneRoundTrip, regionRoundTrip := pick(g, 1, 1, 2), pick(g, 0.25, 0.25, 2), pick(g, 0.6, 4), pick(g, 2, 2*g.timing.lease)
+	if g.HasTransitions {
+		acceptorsPerRack, podRoundTrip = 3, pick(g, 0.25, 0.25, 30, maxRoundTripMs)
+		zoneRoundTrip = max(podRoundTrip, pick(g, 0.6, 30, maxRoundTripMs))
+		regionRoundTrip = max(zoneRoundTrip, pick(g, 30.0, maxRoundTripMs))
+	}
 	return fmt.Sprintf(`topology:
   zones: %s
   vms: 1
@@ -171,7 +198,7 @@ func (g *generator) drawFleet() string {
   rtt_ms: {rack: 0.1, pod: %g, zone: %g, region: %g}
 volumes: {count: %d, candidates: %d, generations: %t, skew: {sigma: %g}, secondary: {same_pod: 0.5, other_pod: 0.25, other_zone: 0.25}}
 clocks: {drift: %s, ppm: 10000, wall_offset_s: %g}
-`, g.shape.zones, pick(g, 1, 1, 2), pick(g, 0.25, 0.25, 2), pick(g, 0.6, 4), pick(g, 2, 2*g.timing.lease),
+`, g.shape.zones, acceptorsPerRack, podRoundTrip, zoneRoundTrip, regionRoundTrip,
 		g.volumeCount, candidateCount, g.HasGenerations, pick(g, 0.0, 3), pick(g, "extremes", "extremes", "uniform"), g.limitWallError(5, 0.25))
 }
 

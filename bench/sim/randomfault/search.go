@@ -36,6 +36,8 @@ type Totals struct {
 	TermCount, TakeoverCount, HandoverCount, LookupCount int64
 	// These count the late grants that the checker excused, by their cause.
 	FaultyRivalCount, LostReleaseCount, CatchUpCount, SlowLinkCount int64
+	// LostMonitorCount counts the terms whose end the checker excused by a lost monitor.
+	LostMonitorCount int64
 	// UnorderedTokenCount counts the findings of token_order outside its conditions.
 	UnorderedTokenCount int64
 	SimulatedSeconds    float64
@@ -51,6 +53,7 @@ func (t *Totals) addReport(report *checker.Report) {
 	t.FaultyRivalCount += report.ExcusedByRival
 	t.LostReleaseCount += report.ExcusedByLostRelease
 	t.CatchUpCount += report.ExcusedByCatchUp
+	t.LostMonitorCount += report.ExcusedByLostMonitor
 	t.SlowLinkCount += report.SlowLinkLateGrants
 	t.UnorderedTokenCount += report.OutOfModel[checker.TokenOrder.String()]
 	t.SimulatedSeconds += report.DurationS

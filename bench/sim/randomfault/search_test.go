@@ -35,6 +35,14 @@ func TestFixedSampleWithFastFailoverKeepsEveryPromise(t *testing.T) {
 	requireSamplePasses(t, Range{FirstSeed: count, Count: count, Options: Options{HasFailover: true, HasGenerations: true}})
 }
 
+func TestFixedSampleWithTransitionsKeepsEveryPromise(t *testing.T) {
+	count := uint64(100)
+	if testing.Short() {
+		count = 10
+	}
+	requireSamplePasses(t, Range{Count: count, Options: Options{HasFailover: true, HasTransitions: true}})
+}
+
 func requireSamplePasses(t *testing.T, seeds Range) {
 	t.Helper()
 	totals := Search(t.Context(), seeds, func(_ Totals, failure *Failure) {

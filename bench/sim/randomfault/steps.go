@@ -18,7 +18,11 @@ var stepKinds = []func(*generator){
 
 func (g *generator) drawStep() Step {
 	g.step = Step{}
-	pick(g, stepKinds...)(g)
+	if g.HasTransitions && g.drawChance(0.3) {
+		pick(g, (*generator).addMove, (*generator).addDrain)(g)
+	} else {
+		pick(g, stepKinds...)(g)
+	}
 	return g.step
 }
 
@@ -162,6 +166,16 @@ func (g *generator) addMapChange() {
 		g.times = append(g.times, at+3.06*g.timing.lease)
 	}
 }
+
+// addMove lets later events coincide with the first waves of the move, each of which takes about a lease duration.
+func (g *generator) addMove() {
+	g.hasMove = true
+	at := g.drawTime()
+	g.addEventAt(at, "move, volumes: %s, pod: %s", g.drawVolumes(), pick(g, g.shape.pods...))
+	g.times = append(g.times, at+1, at+1.02*g.timing.lease, at+2.04*g.timing.lease)
+}
+
+func (g *generator) addDrain() { g.addEvent("drain, hosts: %s", g.drawHosts()) }
 
 func (g *generator) addHandover() {
 	if g.drawChance(0.25) {

@@ -14,6 +14,8 @@ const (
 	// minRecordedDelay bounds the number of samples that are kept.
 	minRecordedDelay = 10 * time.Millisecond
 	maxTrialCount    = 6
+	// maxVoidPassCount bounds the duration of a passing test on a host that is always late.
+	maxVoidPassCount = 2
 )
 
 // DelayMonitor measures how late the host wakes a sleeping thread on each CPU. A promise about time assumes a bound on
@@ -93,25 +95,30 @@ func (m *DelayMonitor) findLongestDelay(startedAt, now time.Time) (longest time.
 }
 
 // RequireTimedPromise fails the test if a trial violates a promise that assumes delays of at most maxDelay. prepareTrial
-// does the untimed setup, and returns the trial, whose error is the violation. A violation is void only if the host has
-// exceeded maxDelay during the trial. A new trial then follows, and the test fails unless one of maxTrialCount passes.
+// does the untimed setup, and returns the trial, whose error is the violation. The first trial in which the host has kept
+// maxDelay decides. The others are void, whatever their result, so that repetition does not favour a pass. If all are void,
+// the trials end after maxVoidPassCount passes or maxTrialCount, and the test fails unless one has passed.
 func (m *DelayMonitor) RequireTimedPromise(t testing.TB, maxDelay time.Duration, prepareTrial func() (runTrial func() error)) {
 	t.Helper()
-	for trialCount := 1; ; trialCount++ {
+	for trialCount, passCount := 1, 0; trialCount <= maxTrialCount && passCount < maxVoidPassCount; trialCount++ {
 		runTrial := prepareTrial()
 		startedAt := time.Now()
 		violation := runTrial()
-		if violation == nil {
-			return
-		}
 		if m.ignoresTiming {
-			t.Logf("the race detector's build does not judge this: %v", violation)
+			if violation != nil {
+				t.Logf("the race detector's build does not judge this: %v", violation)
+			}
 			return
 		}
 		delay := m.findLongestDelay(startedAt, time.Now())
-		if delay <= maxDelay || trialCount == maxTrialCount {
+		switch {
+		case violation == nil && delay <= maxDelay:
+			return
+		case violation == nil:
+			passCount++
+		case delay <= maxDelay || trialCount == maxTrialCount && passCount == 0:
 			t.Fatalf("%v (trial %d, with a host delay of up to %s)", violation, trialCount, delay)
 		}
-		t.Logf("trial %d is void, because the host delayed a thread by %s, and the promise assumes at most %s: %v", trialCount, delay, maxDelay, violation)
+		t.Logf("trial %d is void, because the host delayed a thread by %s, and the promise assumes at most %s; its violation is %v", trialCount, delay, maxDelay, violation)
 	}
 }

@@ -2,6 +2,7 @@ package testenv
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,18 +13,27 @@ type fatalRecorder struct{ testing.TB }
 
 func (fatalRecorder) Fatalf(string, ...any) { panic("fatal") }
 
-func TestOnlyHostDelayDuringTrialVoidsViolation(t *testing.T) {
+func TestOnlyHostDelayDuringTrialVoidsIt(t *testing.T) {
 	const maxDelay = 50 * time.Millisecond
+	type trial struct {
+		delay      time.Duration
+		isViolated bool
+	}
+	pass, violation, voidPass, voidViolation := trial{maxDelay, false}, trial{maxDelay, true}, trial{maxDelay + 1, false}, trial{maxDelay + 1, true}
+	voidViolations := slices.Repeat([]trial{voidViolation}, maxTrialCount)
 	for name, testCase := range map[string]struct {
-		setupDelay, trialDelay             time.Duration
-		violationCount, expectedTrialCount int
-		isFatal                            bool
+		setupDelay time.Duration
+		trials     []trial
+		isFatal    bool
 	}{
-		"delay without a violation":  {trialDelay: time.Second, expectedTrialCount: 1},
-		"delay within the bound":     {trialDelay: maxDelay, violationCount: 1, expectedTrialCount: 1, isFatal: true},
-		"delay during the setup":     {setupDelay: time.Second, violationCount: 1, expectedTrialCount: 1, isFatal: true},
-		"delay above the bound":      {trialDelay: maxDelay + 1, violationCount: 1, expectedTrialCount: 2},
-		"violation in every attempt": {trialDelay: time.Second, violationCount: maxTrialCount, expectedTrialCount: maxTrialCount, isFatal: true},
+		"pass":                             {trials: []trial{pass}},
+		"delay within the bound":           {trials: []trial{violation}, isFatal: true},
+		"delay during the setup":           {setupDelay: time.Second, trials: []trial{violation}, isFatal: true},
+		"pass after a delayed violation":   {trials: []trial{voidViolation, pass}},
+		"violation after a delayed pass":   {trials: []trial{voidPass, violation}, isFatal: true},
+		"only delayed passes":              {trials: []trial{voidPass, voidPass}},
+		"only delayed trials, with a pass": {trials: append([]trial{voidPass}, voidViolations[1:]...)},
+		"violation in every attempt":       {trials: voidViolations, isFatal: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			m, trialCount := &DelayMonitor{sampledAt: map[int]time.Time{0: time.Now()}}, 0
@@ -32,15 +42,16 @@ func TestOnlyHostDelayDuringTrialVoidsViolation(t *testing.T) {
 				m.addSample(0, time.Now())
 			}
 			defer func() {
-				if isFatal := recover() != nil; isFatal != testCase.isFatal || trialCount != testCase.expectedTrialCount {
-					t.Errorf("%s: isFatal is %t after %d trials, expected %t after %d", name, isFatal, trialCount, testCase.isFatal, testCase.expectedTrialCount)
+				if isFatal := recover() != nil; isFatal != testCase.isFatal || trialCount != len(testCase.trials) {
+					t.Errorf("%s: isFatal is %t after %d trials, expected %t after %d", name, isFatal, trialCount, testCase.isFatal, len(testCase.trials))
 				}
 			}()
 			m.RequireTimedPromise(fatalRecorder{t}, maxDelay, func() func() error {
 				sampleAfter(testCase.setupDelay)
 				return func() error {
-					sampleAfter(testCase.trialDelay)
-					if trialCount++; trialCount <= testCase.violationCount {
+					trialCount++
+					current := testCase.trials[trialCount-1]
+					if sampleAfter(current.delay); current.isViolated {
 						return errors.New("violation")
 					}
 					return nil

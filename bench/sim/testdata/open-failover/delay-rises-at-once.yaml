@@ -16,4 +16,4 @@ lookups: {replica_poll_s: 3, vm_per_s: 2, hot: {keys: 1, share: 0.5}, missing_sh
 host_sets:
   h1: {busiest: 1}
 events:
-  - {at: 15.953170, do: link, from: h1, to: rest, both_ways: true, delay_ms: [0, 230.0]}
+  - {at: 15.953170, do: link, from: h1, to: rest, both_ways: true, delay_ms: [200, 230]}

@@ -14,4 +14,4 @@ volumes: {count: 2, candidates: 2, generations: true, skew: {sigma: 0}, secondar
 clocks: {drift: uniform, ppm: 10000, wall_offset_s: 2.5}
 lookups: {replica_poll_s: 3, vm_per_s: 2, hot: {keys: 1, share: 0.5}, missing_share: 0.02, timeout_ms: 100, retry: {after_ms: 100, backoff: 2, limit: 1}}
 events:
-  - {at: 1.872313, do: link, from: a/p0, to: all, both_ways: false, delay_ms: [0, 230.0], for: 2.4262}
+  - {at: 1.872313, do: link, from: a/p0, to: all, both_ways: false, delay_ms: [200, 230], for: 2.4262}

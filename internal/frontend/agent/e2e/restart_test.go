@@ -85,7 +85,9 @@ func expectAllLeases(t *testing.T, since time.Time, timeout time.Duration, clien
 	testenv.WaitUntil(t, testTimeout, "all leases are granted", func() bool { return countHeldLeases() == agentLeaseLimit })
 	delay := time.Since(since)
 	t.Logf("%d leases were granted within %v", agentLeaseLimit, delay)
-	if delay > timeout {
+	if maxDelay := timeout + 2*grantTimeout; delay > maxDelay {
+		t.Errorf("the last grant came after %v, expected at most %v despite known bug 125", delay, maxDelay)
+	} else if delay > timeout {
 		testenv.ExpectIntermittentFailure(t, 125, fmt.Errorf("the last grant came after %v, expected at most %v", delay, timeout))
 	}
 	time.Sleep(defaultLeaseDuration)

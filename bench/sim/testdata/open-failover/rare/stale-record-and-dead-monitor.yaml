@@ -1,7 +1,7 @@
 schema: 1
 name: random-113519
 summary: A member keeps the old holder's plain record, another is paused, and then the monitor of the new holder dies.
-seed: 113519
+seed: 59
 start: warm
 duration_s: 38.000
 timing: {lease_s: 10, renew_s: 3, failover_timeout_s: 0.45}
