@@ -140,8 +140,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **A rule for overload outlasts it:** [952](bugs/open/bug-952-rare-stalls-prolong-yielding.md)
-- **A second server fails together with the holder:** [1080](bugs/open/bug-1080-standby-fails-with-holder.md),
-  [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
+- **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -426,7 +425,8 @@ the history of expirations.
   [740](bugs/fixed/bug-740-majority-in-own-rack-freezes.md), [741](bugs/fixed/bug-741-wait-until-valid-misses-wakeup.md),
   [742](bugs/fixed/bug-742-suspension-outlasts-stall.md), [743](bugs/fixed/bug-743-short-partition-on-long-link.md),
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
-  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
+  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1080](bugs/fixed/bug-1080-standby-fails-with-holder.md),
+  [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
   [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)

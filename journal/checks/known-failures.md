@@ -41,7 +41,7 @@ reproductions were not repeated for this table. "No promise" means that the [gua
 | Failure | State |
 | --- | --- |
 | A failover takes a lease duration. | In a hold-down: fixed by bug 885 (`TestFastFailoverReturnsAfterBurstOfLoad`). With the monitor: **new bug 1084**. |
-| All takeovers from one agent were plain, 4 s after short faults. | Probably bug 885. The audit now judges each takeover, which showed **new bug 1080**. |
+| All takeovers from one agent were plain, 4 s after short faults. | Probably bug 885. The audit now judges each takeover, which showed bug 1080, now fixed. |
 | A member that misses a report keeps the old record. | Open bug 518. |
 | A stall of the acceptors suspends volumes that plain leases would serve. | No promise: no term ends, and no majority can talk. The late resumption was bug 742, and the checker now limits it to 1 s. |
 | A lapse ends a term that is changing cells. | Fixed by bugs 723 (`TestTermSurvivesStallOfLargeRebinding`) and **1081**. After a skipped map version it is open bug 518. |

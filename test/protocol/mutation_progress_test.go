@@ -48,7 +48,7 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 		detectByTrace("S3 silent session", "TestReleaseSkipsStandbyThatIsSilentForAnotherVolume", timeout,
 			disable("engine/acceptor/vacancy", "!isLive")),
 		detectByTrace("S4 promises accumulate", "TestPromisesAccumulateBehindCrashedWaiters", anyFailure,
-			replace("engine/acceptor/promiser", "p.timers.SetNoLaterThan(&v.timer, max(promiseAt, v.computeEarliestReview(offeredAt)))", "")),
+			replace("engine/acceptor/promiser", "p.timers.SetNoLaterThan(&v.timer, max(min(promiseAt, p.findReportReview(now, c, v)), v.computeEarliestReview(offeredAt)))", "")),
 		detectByTrace("S4 first waiter goes alone", "TestSecondStandbyLeavesFirstItsRoundTrips", "proposes",
 			disable("engine/acceptor/promiser", "now < promiseAt")),
 		detectByTrace("S5 majority of promises", "TestProposeWaitsForMajorityOfPromises", "proposed",

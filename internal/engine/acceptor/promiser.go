@@ -243,7 +243,7 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			promiseAt = p.computeLastHolderReview(now)
 		}
 		if now < promiseAt {
-			p.timers.SetNoLaterThan(&v.timer, max(promiseAt, v.computeEarliestReview(offeredAt)))
+			p.timers.SetNoLaterThan(&v.timer, max(min(promiseAt, p.findReportReview(now, c, v)), v.computeEarliestReview(offeredAt)))
 		} else {
 			isContested := candidateCount > maxUncontestedCount || isLate
 			isAlone := position == 0 && (len(ordered) == 1 || ordered[1].tier == tierSilent)
@@ -252,6 +252,15 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			p.promise(now, c, candidate, turn, candidate.id != requester)
 		}
 	}
+}
+
+// findReportReview returns by when the report of a first waiter that has failed together with the holder arrives (F5), or
+// clock.Never. The next waiter then need not wait for its turn.
+func (p *promiser) findReportReview(now clock.Instant, c *cursor, v *vacancy) clock.Instant {
+	if reviewAt := v.freeAt.Add(timing.BeaconPeriod + timing.MaxBeaconDelay); now < reviewAt && p.store.hasExpiredEarly(c) {
+		return reviewAt
+	}
+	return clock.Never
 }
 
 // computeLastHolderReview postpones the turn of a last holder behind a live standby until MaxBacklogWait after the

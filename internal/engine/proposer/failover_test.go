@@ -590,25 +590,15 @@ func TestStarvedHolderKeepsLeaseOnSaturatedHost(t *testing.T) {
 	testenv.ExpectFailure(t, 512, loss)
 }
 
-// checkTakeoverTime waits for at most limit, and returns an error if the takeover has missed maxFailoverTime.
-func (p *failoverPair) checkTakeoverTime(limit time.Duration) error {
-	p.t.Helper()
-	if delay := p.RunUntilTrue("the standby holds", limit, p.waiting.IsHeld); delay > maxFailoverTime {
-		return fmt.Errorf("the takeover took %s, expected at most %s", delay, maxFailoverTime)
-	}
-	return nil
-}
-
-// The monitor of the first standby reports it after the members have promised it the volume.
+// Bug 1080. With some seeds, the monitor of the first standby reports it after the members have promised it the volume.
 func TestFailoverPassesStandbyThatFailsWithHolder(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		first := p.standby
 		p.waiting = p.AddServer("second", enableFailover).Acquire(p.held.Volume, func(claim *proposer.Claim) { claim.Rank = 1 })
 		p.RunFor(time.Second)
 		p.holder.Stop()
-		p.RunFor(timing.BeaconPeriod + 20*time.Millisecond)
 		first.Stop()
-		testenv.ExpectFailure(p.t, 1080, p.checkTakeoverTime(time.Second))
+		p.expectTakeover(600 * time.Millisecond)
 	})
 }
 
@@ -616,6 +606,10 @@ func TestFailoverAfterCrashOfHolderAndMonitor(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		p.findMonitor().Stop()
 		p.holder.Stop()
-		testenv.ExpectFailure(p.t, 1084, p.checkTakeoverTime(p.Map.Timing.LeaseDuration+time.Second))
+		var lateness error
+		if delay := p.RunUntilTrue("the standby holds", p.Map.Timing.LeaseDuration+time.Second, p.waiting.IsHeld); delay > maxFailoverTime {
+			lateness = fmt.Errorf("the takeover took %s, expected at most %s", delay, maxFailoverTime)
+		}
+		testenv.ExpectFailure(p.t, 1084, lateness)
 	})
 }
