@@ -48,7 +48,9 @@ func (s *mapSource) reportVersions(ctx context.Context) {
 	defer reports.Wait()
 	for ticks := time.Tick(mapfetch.VersionReportInterval); !s.client.keys.Load().IsReadOnly(); {
 		for _, seed := range *s.seeds.Load() {
-			reports.Go(func() { s.reportVersion(ctx, seed) })
+			if !mapfetch.IsListed(s.getMap(), seed) {
+				reports.Go(func() { s.reportVersion(ctx, seed) })
+			}
 		}
 		select {
 		case <-ctx.Done():
