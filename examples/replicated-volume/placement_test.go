@@ -6,10 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,6 +140,41 @@ func TestAdditionWaitsForCurrentCopyWithoutPlacement(t *testing.T) {
 	_, err := f.transport.Call(newContext(t), c.getPrimary().ServiceAddress, "set-placement", removal)
 	requireNoError(t, err)
 	requireFailure(t, addition, "a concurrent command has set the placement")
+}
+
+// Bug 1020. A removal is stored between the status that AddCopy has read and its first change.
+func TestAdditionIsRepeatedAfterConcurrentRemoval(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses[:2]...)
+	var removal sync.Once
+	var removalError error
+	ctx := newContext(t)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		if request.In.URL.Path == "/set-placement" {
+			removal.Do(func() { removalError = c.volume.RemoveCopy(ctx, f.addresses[1]) })
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	volume := c.volume
+	volume.Transport = rpc.NewClient(netip.Addr{})
+	volume.Transport.Proxy = &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()}
+	requireNoError(t, volume.AddCopy(ctx, f.addresses[2]))
+	removal.Do(func() { removalError = errors.New("the proxy has seen no set-placement") })
+	status, err := c.volume.GetStatus(ctx, f.addresses[0])
+	if expected := []string{f.addresses[0], f.addresses[2]}; errors.Join(err, removalError) != nil || !slices.Equal(status.Placement.Servers, expected) {
+		t.Fatalf("the placement is %v (error: %v), expected %v", status.Placement.Servers, errors.Join(err, removalError), expected)
+	}
+}
+
+// Bug 1022.
+func TestRepeatedAdditionKeepsSilentCopyWithPlacementCurrent(t *testing.T) {
+	f := startTestFleet(t, 3)
+	c := f.createVolume(t, "volume", f.addresses...)
+	f.processes[1].Kill()
+	f.runCommand(c.volume, "add-copy", f.addresses[2])
+	if status, err := c.volume.GetStatus(newContext(t), f.addresses[0]); err != nil || len(status.Members) != 3 {
+		t.Fatalf("the members are %v (error: %v), expected all three copies", status.Members, err)
+	}
 }
 
 // Bug 997. The removal of copy 1 waits for copy 3, which is down.

@@ -80,7 +80,7 @@ func (v Volume) Create(ctx context.Context, size int64, servers []string) error 
 // AddCopy makes the primary fill a new copy on server. WaitForCopies waits until that is current. So does AddCopy while
 // another copy is down, because that one could become primary without knowing the new copy.
 func (v Volume) AddCopy(ctx context.Context, server string) error {
-	var added rpc.Placement // It is the last one that this call has tried to store with server.
+	var added rpc.Placement // It is the last one with server that this call has seen.
 	return v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
 		status, err := v.GetStatus(ctx, primary.ServiceAddress)
 		if err != nil {
@@ -98,7 +98,6 @@ func (v Volume) AddCopy(ctx context.Context, server string) error {
 			if _, err := v.callServer(ctx, server, "open-copy", argument); err != nil {
 				return fmt.Errorf("%w: %w", rpc.ErrInvalidRequest, err) // A mistyped address must not enter the placement.
 			}
-			added = rpc.Placement{Version: status.Placement.Version.Next(primary.Token), Servers: argument.Placement.Servers}
 		} else {
 			added = status.Placement
 		}

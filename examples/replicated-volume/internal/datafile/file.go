@@ -41,8 +41,9 @@ type File struct {
 	data         device
 	checksums    *checksumFile
 	statusAtOpen fileStatus
-	// minFreeSize is the space in bytes that new tags leave on the file system for the other files of the server.
-	minFreeSize uint64
+	// statFileSystem is unix.Fstatfs.
+	statFileSystem func(descriptor int, status *unix.Statfs_t) error
+	hasOmittedTags atomic.Bool
 	// size is the volume's size, or 0 while it is unknown.
 	size atomic.Int64
 	// writeMutex keeps the data and the checksums consistent.
@@ -64,7 +65,7 @@ func Open(directory Directory, onFailure func(error)) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{directory: directory, data: data, minFreeSize: 1 << 20, onFailure: onFailure}
+	f := &File{directory: directory, data: data, statFileSystem: unix.Fstatfs, onFailure: onFailure}
 	f.statusAtOpen, err = getFileStatus(int(data.Fd()), "")
 	// A write that a crash interrupted, or that failed, may be readable without being durable.
 	if err = errors.Join(err, data.Sync(), dropPageCache(data)); err == nil {

@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // faultyDevice injects disk faults.
@@ -175,34 +173,63 @@ func TestOutdatedChecksumDoesNotAdmitOldData(t *testing.T) {
 }
 
 // Bugs 996 and 999. An earlier release has written no tags.
-func TestSectorWithoutTagIsRestoredAndScrubAddsTag(t *testing.T) {
+func TestSectorIsRestoredOnlyAfterScrubHasAddedTag(t *testing.T) {
 	f, _ := createFile(t)
 	requireNoError(t, errors.Join(f.Write(fillSectors("ab"), 0), f.checksums.file.Truncate(getEntryOffset(f.Size()))))
+	requireOutdatedEntryIsRefused := func() {
+		for _, value := range []string{"o", "\x00"} {
+			requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors(value)), SectorSize))
+			requireError(t, f.Restore(requireDamage(t, f, 1, 1), fillSectors(value)), ErrChecksum.Error())
+		}
+		requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors("b")), SectorSize))
+	}
+	requireOutdatedEntryIsRefused()
+	requireNoError(t, f.Verify(make([]byte, 2*SectorSize), 0))
+	requireOutdatedEntryIsRefused()
 	_, err := f.data.WriteAt([]byte("x"), 0)
 	requireNoError(t, errors.Join(err, f.Restore(requireDamage(t, f, 0, 1), fillSectors("a"))))
-	requireNoError(t, f.Verify(make([]byte, 2*SectorSize), 0))
-	restoreOldData := func() error {
-		requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors("o")), SectorSize))
-		return f.Restore(requireDamage(t, f, 1, 1), fillSectors("o"))
-	}
-	requireError(t, restoreOldData(), ErrChecksum.Error())
-	requireNoError(t, f.checksums.file.Truncate(getEntryOffset(f.Size())))
-	if err = nil; restoreOldData() == nil {
-		err = errors.New("an outdated checksum without a tag has admitted old data")
-	}
-	testenv.ExpectFailure(t, 999, err)
 }
 
-// Bug 997.
+// Bugs 997 and 999.
 func TestAlmostFullDiskGetsNoNewTag(t *testing.T) {
 	f, _ := createFile(t)
 	requireNoError(t, f.Write(fillSectors("a"), 0))
-	f.minFreeSize = math.MaxUint64
-	requireNoError(t, errors.Join(f.Write(fillSectors("b"), 0), f.Write(fillSectors("c"), SectorSize)))
+	freeBlockCount := uint64(1<<20/blockSize - 1)
+	f.statFileSystem = func(_ int, status *unix.Statfs_t) error {
+		*status = unix.Statfs_t{Bsize: blockSize, Blocks: 1 << 20, Bavail: freeBlockCount}
+		return nil
+	}
+	requireNoError(t, f.Write(fillSectors("bc"), 0))
 	expected := append(encodeTags(computeEntries(fillSectors("b"))), make([]byte, tagSize)...)
 	if stored, err := f.readTags(2, 0); err != nil || !bytes.Equal(stored, expected) {
 		t.Fatalf("the tags are %x (error: %v), expected %x", stored, err, expected)
 	}
+	whileFull := f.CanAddOmittedTags()
+	freeBlockCount++
+	if results := [3]bool{whileFull, f.CanAddOmittedTags(), f.CanAddOmittedTags()}; results != [3]bool{false, true, false} {
+		t.Fatalf("CanAddOmittedTags returned %v, expected true only for the first call with free space", results)
+	}
+}
+
+// Bug 999. The old tag would confirm the old entry.
+func TestWriteFailsIfOldTagStays(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, f.Write(fillSectors("a"), 0))
+	f.checksums.file = limitedWriter{f.checksums.file, f.getTagOffset(0)}
+	requireError(t, f.Write(fillSectors("b"), 0), syscall.ENOSPC.Error())
+}
+
+// limitedWriter fails the writes from endOffset on.
+type limitedWriter struct {
+	device
+	endOffset int64
+}
+
+func (w limitedWriter) WriteAt(data []byte, offset int64) (int, error) {
+	if offset >= w.endOffset {
+		return 0, syscall.ENOSPC
+	}
+	return w.device.WriteAt(data, offset)
 }
 
 // Bug 996.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +12,9 @@ import (
 // A sector that does not match its entry has either damaged data or an outdated entry. A tag repeats a part of the entry in
 // another block of the checksum file, after all entries, and so tells the two apart. It shares the sync of its entry.
 const tagSize = 4
+
+// minFreeSize is the space in bytes that new tags leave on the file system for the other files of the server.
+const minFreeSize = 1 << 20
 
 func (f *File) getTagOffset(dataOffset int64) int64 {
 	return (getEntryOffset(f.Size())/blockSize+1)*blockSize + dataOffset/SectorSize*tagSize
@@ -29,23 +31,40 @@ func encodeTags(entries []entry) []byte {
 
 // commitWithTags is checksumFile.commitEntries. The caller holds writeMutex.
 func (f *File) commitWithTags(entries []entry, offset int64) error {
-	f.updateTags(entries, offset)
+	if err := f.updateTags(entries, offset); err != nil {
+		return err
+	}
 	return f.checksums.commitEntries(entries, offset)
 }
 
-// updateTags does not sync the file, and ignores errors, because the next scrub repeats it. The caller holds writeMutex.
-func (f *File) updateTags(entries []entry, offset int64) {
+// updateTags does not sync the file. On a full disk it omits new tags, and still replaces old ones. The caller holds writeMutex.
+func (f *File) updateTags(entries []entry, offset int64) error {
 	tags := encodeTags(entries)
 	stored, err := f.readTags(len(entries), offset)
-	if err == nil && (bytes.Equal(stored, tags) || isZero(stored) && f.isDiskAlmostFull()) {
-		return
+	if err == nil && bytes.Equal(stored, tags) {
+		return nil
 	}
-	_ = f.checksums.writeBytes(tags, f.getTagOffset(offset))
+	if err != nil || !f.isDiskAlmostFull() {
+		return f.checksums.writeBytes(tags, f.getTagOffset(offset))
+	}
+	for index := 0; index < len(tags); index += tagSize { // The existing tags need no space.
+		if isZero(stored[index:][:tagSize]) {
+			f.hasOmittedTags.Store(true)
+		} else if err := f.checksums.writeBytes(tags[index:][:tagSize], f.getTagOffset(offset)+int64(index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CanAddOmittedTags reports once that a disk that was too full for a tag has space again. Verify adds the tags.
+func (f *File) CanAddOmittedTags() bool {
+	return f.hasOmittedTags.Load() && !f.isDiskAlmostFull() && f.hasOmittedTags.Swap(false)
 }
 
 func (f *File) isDiskAlmostFull() bool {
 	var status unix.Statfs_t
-	return unix.Fstatfs(int(f.checksums.file.Fd()), &status) == nil && status.Blocks > 0 && status.Bavail*uint64(status.Bsize) < f.minFreeSize
+	return f.statFileSystem(int(f.checksums.file.Fd()), &status) == nil && status.Blocks > 0 && status.Bavail*uint64(status.Bsize) < minFreeSize
 }
 
 func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
@@ -59,16 +78,8 @@ func (f *File) readTags(sectorCount int, offset int64) ([]byte, error) {
 	return stored, nil
 }
 
-// hasMatchingTags reports whether no tag contradicts the entries from offset on. Data that was imported, or written by an
-// earlier release, has no tags before its first scrub.
+// hasMatchingTags reports whether tags confirm all entries from offset on. A sector has none before its first write or scrub.
 func (f *File) hasMatchingTags(entries []entry, offset int64) bool {
 	stored, err := f.readTags(len(entries), offset)
-	expected := encodeTags(entries)
-	for tag := range slices.Chunk(stored, tagSize) {
-		if !isZero(tag) && !bytes.HasPrefix(expected, tag) {
-			return false
-		}
-		expected = expected[tagSize:]
-	}
-	return err == nil
+	return err == nil && bytes.Equal(stored, encodeTags(entries))
 }

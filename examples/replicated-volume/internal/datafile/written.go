@@ -93,7 +93,7 @@ func (f *File) Verify(buffer []byte, offset int64) error {
 	entries, err := f.checksums.readEntries(len(buffer), offset)
 	f.checksums.markWritten(entries, offset)
 	if slices.ContainsFunc(entries, func(e entry) bool { return e != entry{} }) { // The tags of unwritten data stay a hole.
-		f.updateTags(entries, offset)
+		_ = f.updateTags(entries, offset) // The data is intact, and the next scrub repeats it.
 	}
 	return err
 }

@@ -47,7 +47,7 @@ func (c *volumeCopy) findCopyAddress(ctx context.Context, name string) (address 
 		}
 	}
 	for _, address := range addresses {
-		result, err := c.callPeer(ctx, rpc.HeartbeatTimeout, address, "get-status", rpc.Message{})
+		result, err := c.callPeer(ctx, c.server.getHeartbeatTimeout(), address, "get-status", rpc.Message{})
 		var status Status
 		if err = cmp.Or(err, json.Unmarshal(result.Data, &status)); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the name of %s is unknown, so use remove-copy: %w", address, err))

@@ -6,10 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
 
 const peerPollInterval = time.Second
+
+// getHeartbeatTimeout returns the timeout of a call to another server that sends heartbeats. The first takes a round trip.
+func (s *server) getHeartbeatTimeout() time.Duration { return max(rpc.HeartbeatTimeout, s.peerTimeout) }
 
 // pollPeers calls each server that has a secondary of this server's primaries, until ctx ends. A slow one delays no other.
 func (s *server) pollPeers(ctx context.Context) {

@@ -173,9 +173,9 @@ func (c *volumeCopy) exchangePlacement(ctx context.Context, server string) error
 	if c.placement.path == "" {
 		return nil
 	}
-	callContext, cancel := context.WithTimeout(ctx, c.server.diskTimeout) // A server whose disk hangs still sends heartbeats.
+	callContext, cancel := context.WithTimeout(ctx, c.server.diskTimeout+2*c.server.peerTimeout) // A server whose disk hangs still sends heartbeats.
 	defer cancel()
-	result, err := c.callPeer(callContext, rpc.HeartbeatTimeout, server, "start-copy", rpc.Message{Placement: c.placement.get()})
+	result, err := c.callPeer(callContext, c.server.getHeartbeatTimeout(), server, "start-copy", rpc.Message{Placement: c.placement.get()})
 	if err == nil {
 		_, err = c.updatePlacement(ctx, func(rpc.Placement) rpc.Placement { return result.Placement })
 		c.placement.confirm(server, result.Placement)

@@ -97,7 +97,7 @@ func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message
 	}
 	exchangeErrors := map[string]error{}
 	for _, server := range c.listPeers(placement) {
-		if err := c.exchangePlacement(ctx, server); err != nil { // pollPeers repeats it.
+		if err := c.exchangePlacement(ctx, server); err != nil && !c.placement.isConfirmed(server) { // pollPeers repeats it.
 			exchangeErrors[server] = err
 		}
 	}
@@ -162,7 +162,7 @@ func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.M
 
 // checkDamage fails while the copy on server or this one awaits a repair.
 func (c *volumeCopy) checkDamage(ctx context.Context, server string) error {
-	result, err := c.callPeer(ctx, rpc.HeartbeatTimeout, server, "get-status", rpc.Message{})
+	result, err := c.callPeer(ctx, c.server.getHeartbeatTimeout(), server, "get-status", rpc.Message{})
 	var peer Status
 	if err := cmp.Or(err, json.Unmarshal(result.Data, &peer)); err != nil {
 		return err

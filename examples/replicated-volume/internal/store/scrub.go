@@ -52,7 +52,7 @@ func (s *server) scrubCopies(ctx context.Context) {
 			switch age := time.Since(c.scrubbedAt); {
 			case c.isDamaged.Load() && age > damagedScrubInterval<<min(c.failedScrubCount, maxScrubBackoffShift):
 				c.scrubData(ctx)
-			case age > scrubInterval && c.runWhileOpen(c.ctx.Err) == nil:
+			case c.isScrubDue():
 				next = c
 			}
 		}
@@ -60,6 +60,17 @@ func (s *server) scrubCopies(ctx context.Context) {
 			next.scrubData(ctx)
 		}
 	}
+}
+
+func (c *volumeCopy) isScrubDue() (isDue bool) {
+	_ = c.runWhileOpen(func() error { // A copy that is not open needs no scrub.
+		if c.data.CanAddOmittedTags() {
+			c.scrubbedAt = time.Time{}
+		}
+		isDue = time.Since(c.scrubbedAt) > scrubInterval && c.ctx.Err() == nil
+		return nil
+	})
+	return isDue
 }
 
 func (c *volumeCopy) scrubData(ctx context.Context) {
@@ -96,7 +107,7 @@ func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64
 		return err
 	}
 	argument := rpc.Message{Token: primary.Token, Offset: offset, Size: int64(len(buffer))}
-	if _, err := c.callPeer(ctx, rpc.HeartbeatTimeout, primary.ServiceAddress, "rewrite", argument); err != nil {
+	if _, err := c.callPeer(ctx, c.server.getHeartbeatTimeout(), primary.ServiceAddress, "rewrite", argument); err != nil {
 		return err
 	}
 	return c.data.Read(buffer, offset)
