@@ -170,6 +170,7 @@ func TestAdditionIsRepeatedAfterConcurrentRemoval(t *testing.T) {
 func TestRepeatedAdditionKeepsSilentCopyWithPlacementCurrent(t *testing.T) {
 	f := startTestFleet(t, 3)
 	c := f.createVolume(t, "volume", f.addresses...)
+	f.runCommand(c.volume, "add-copy", f.addresses[2])
 	f.processes[1].Kill()
 	f.runCommand(c.volume, "add-copy", f.addresses[2])
 	if status, err := c.volume.GetStatus(newContext(t), f.addresses[0]); err != nil || len(status.Members) != 3 {
