@@ -30,7 +30,9 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 		return err
 	}
 
-	stored, err := t.updateState(func(s *state) { s.replicaSet, s.IsRebuilding = s.beginAdvance(t.lease.Token(), a.target), false })
+	stored, err := t.updateState(func(s *state) {
+		s.replicaSet, s.IsRebuilding = s.addLastWrite(t.inheritedWrite).beginAdvance(t.lease.Token(), a.target), false
+	})
 	if err != nil {
 		return err
 	}

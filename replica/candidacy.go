@@ -87,6 +87,7 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, e
 		return nil, err
 	}
 	c.staleGeneration.Store(nil)
+	term.inheritedWrite = c.counter.getCompleteBegun()
 	term.mirrors = newMirrorSet(c.state.getSnapshot().state, *c.version.Load(), c.term.Load().listEqualVersions())
 	return term, nil
 }
@@ -214,7 +215,7 @@ func (c *Copy) Promote(ctx context.Context) error {
 	err = term.advanceGeneration(ctx)
 	c.servedBlocks.resetBase(c.state.getSnapshot().Generation, position{})
 	if err == nil { // The operator has given up the writes of the other copies.
-		_, err = term.updateState(func(s *state) { s.History = nil })
+		_, err = term.updateState(func(s *state) { s.History, s.LastSequences = nil, nil })
 	}
 	return err
 }

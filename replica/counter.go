@@ -14,7 +14,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// A counter file has a counterRecord in each of two blocks. The first gets every change, and the second only the synced ones.
+// A counter file has a counterRecord in each of two blocks. The first gets every change, and the second only those of syncFloor.
+// One more byte follows the first record if counterFile.isComplete is set.
 const (
 	uncheckedCounterFormat, counterFormat    = 1, 2
 	latestCounterOffset, syncedCounterOffset = 0, fileBlockSize
@@ -98,8 +99,8 @@ type counterFloor struct {
 
 func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.CheckpointCount} }
 
-// counterFile is a writeCounter beside the data. Most writes do not sync it, so a power loss, a failure of the file system
-// or a damaged block can lower it. The copy then waits for a resynchronization by the witness, which is safe.
+// counterFile is a writeCounter beside the data. Begun is synced before a write is answered. A power loss can lower the other
+// fields, and a damaged block all of them. The copy then waits for a resynchronization by the witness, which is safe.
 type counterFile struct {
 	file *os.File
 	// blocks is file.
@@ -109,6 +110,12 @@ type counterFile struct {
 	value atomic.Pointer[writeCounter]
 	// floor belongs to syncFloor.
 	floor counterFloor
+	// isComplete means that only a rollback takes Begun below a write that the copy has answered. The loss of the first block
+	// clears it, and so does a program that does not sync each write.
+	isComplete atomic.Bool
+	// syncMutex lets concurrent calls of syncBegun share a sync, and guards syncedBegun. It is locked before mutex.
+	syncMutex   sync.Mutex
+	syncedBegun position
 }
 
 func openCounterFile(directory *os.File) (*counterFile, error) {
@@ -118,6 +125,7 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	}
 	f := &counterFile{file: file, blocks: diskFile{file}}
 	diskFile{file}.disableReadahead()
+	f.isComplete.Store(len(readBlock(file, latestCounterOffset)) > binary.Size(counterRecord{}))
 	value, err := loadCounter(file)
 	if err == nil { // This migrates or repairs the blocks, and allocates them, which a full file system would refuse to a later write.
 		err = errors.Join(f.writeRecord(latestCounterOffset, value), f.writeRecord(syncedCounterOffset, value))
@@ -155,7 +163,11 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 }
 
 func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
-	return writeBlock(f.blocks, offset, encodeFixedSize(counterRecord{counterFormat, value}))
+	payload := encodeFixedSize(counterRecord{counterFormat, value})
+	if offset == latestCounterOffset && f.isComplete.Load() {
+		payload = append(payload, 1)
+	}
+	return writeBlock(f.blocks, offset, payload)
 }
 
 func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
@@ -165,6 +177,30 @@ func (f *counterFile) raiseTo(floor writeCounter) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.storeFloor(floor, syncLater)
+}
+
+// syncBegun returns once Begun is durable up to begun, which it has reached. No answered write may be later than Begun.
+func (f *counterFile) syncBegun(begun position) error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	if begun.Sequence == 0 || !f.syncedBegun.isBefore(begun) {
+		return nil
+	}
+	f.isComplete.Store(true)
+	begun = f.getValue().Begun
+	if err := errors.Join(f.raiseTo(writeCounter{}), f.blocks.syncData()); err != nil { // A failed sync leaves the page clean.
+		return err
+	}
+	f.syncedBegun = begun
+	return nil
+}
+
+// getCompleteBegun returns a position that no answered write follows, or zero if that is unknown.
+func (f *counterFile) getCompleteBegun() position {
+	if !f.isComplete.Load() {
+		return position{}
+	}
+	return f.getValue().Begun
 }
 
 // recordAcknowledgment syncs the first acknowledgment of each term, so that Term.hasDiverged sees it after a power loss.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // writeOutOfOrder acknowledges two concurrent writes. It takes a snapshot of s when the second has ended there, and the
@@ -81,7 +79,7 @@ func TestSnapshotDuringConcurrentWritesLosesNone(t *testing.T) {
 	}
 }
 
-// saveCounter returns a function that crashes s, and loses the later changes of its write counter, as a power loss does.
+// saveCounter returns a function that crashes s, and loses the later changes of its write counter, even the synced ones.
 func (s *testServer) saveCounter() (cutPower func()) {
 	path := filepath.Join(s.directory, counterFileName)
 	content, err := os.ReadFile(path)
@@ -89,6 +87,19 @@ func (s *testServer) saveCounter() (cutPower func()) {
 	return func() {
 		s.crashProcess()
 		requireError(s.t, os.WriteFile(path, content, 0o600), nil)
+	}
+}
+
+// trackCounterSyncs returns a function that crashes s, and loses the unsynced changes of its write counter. s must be idle.
+func (s *testServer) trackCounterSyncs() (cutPower func()) {
+	path := filepath.Join(s.directory, counterFileName)
+	file := &faultyFile{memoryFile: memoryFile{readTestFile(s.t, path)}, synced: readTestFile(s.t, path)}
+	s.getCopy().counter.blocks = file
+	return func() {
+		s.crashProcess()
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		requireError(s.t, os.WriteFile(path, file.synced, 0o600), nil)
 	}
 }
 
@@ -136,7 +147,7 @@ func TestCompleteCopyCanBePromotedAfterItsPowerLoss(t *testing.T) {
 	b.waitForTerm().requireBlock(0, 2)
 }
 
-// Bug 811. ApplyWrite cannot tell that another piece of the write will follow.
+// Bug 811.
 func TestSnapshotBetweenPiecesOfWriteLosesNone(t *testing.T) {
 	a, b := createPair(t, modeFiles)
 	term := a.waitForCompleteTerm()
@@ -145,18 +156,15 @@ func TestSnapshotBetweenPiecesOfWriteLosesNone(t *testing.T) {
 	requireError(t, term.Write(t.Context(), term.session, Extent{Size: 2 * BlockSize}, func() error {
 		return errors.Join(a.buildWrite(0, 2)(), a.buildWrite(1, 2)())
 	}, func(ctx context.Context, session Session) error {
-		err := term.buildPeerWrite(0, 2)(ctx, session)
+		err := b.getCopy().ApplyPartialWrite(session, b.buildWrite(0, 2))
 		restore = b.takeSnapshot()
 		return errors.Join(err, term.buildPeerWrite(1, 2)(ctx, session))
 	}), nil)
 	a.crashProcess()
 	restore()
 	a.openCopy()
-	var failure error
-	if value, err := b.waitForTerm().readBlock(1); err == nil && value != 2 {
-		failure = errors.New("the restored copy has returned old data")
-	}
-	testenv.ExpectFailure(t, 811, failure)
+	b.requireYield()
+	a.waitForTerm().requireBlock(1, 2)
 }
 
 // Bug 852. The state file keeps the current generation, so the copy with the later write is no witness.

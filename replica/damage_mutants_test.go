@@ -13,7 +13,7 @@ func TestRemovingStorageCheckFailsTest(t *testing.T) {
 		{"a missing commit counts as torn", "log_file.go", "f.header.EndIndex < syncedEndIndex", "syncedEndIndex < 0", "LogRefusesDamage"},
 		{"a snapshot overwrites the segment", "log_file.go", "firstSegmentIndex+f.snapshotBlockCount <= f.header.StartIndex", "true", "PowerLossLeaves"},
 		{"a segment exceeds its half", "log_file.go", "if limit > 0 && ", "if false && ", "StateFileCommitsOnFull"},
-		{"the floor is not synced", "counter.go", ", f.blocks.syncData())", ")", "LossOfUnsyncedCounter"},
+		{"the floor is not synced", "counter.go", "value), f.blocks.syncData())", "value))", "LossOfUnsyncedCounter"},
 		{"idle copies survive the state file", "host.go", "context.AfterFunc(h.log.ctx, h.failCopies)", "", "FailedStateFileLeaves"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

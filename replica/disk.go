@@ -73,7 +73,7 @@ func (t *Term) writeDisk(write func() error) error {
 	return err
 }
 
-// writeData marks the regions of w, and runs writeLocal.
+// writeData marks the regions of w, runs writeLocal, and syncs the write counter, as ApplyWrite does meanwhile.
 func (t *Term) writeData(w mirroredWrite, writeLocal func() error) error {
 	return t.writeDisk(func() error {
 		startTime := time.Now()
@@ -81,6 +81,9 @@ func (t *Term) writeData(w mirroredWrite, writeLocal func() error) error {
 			return err
 		}
 		err := writeLocal()
+		if err == nil {
+			err = t.owner.counter.syncBegun(w.Position)
+		}
 		if time.Since(startTime) < t.owner.host.config.DiskTimeout {
 			t.owner.slowDiskCount.Store(0)
 		}

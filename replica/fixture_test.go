@@ -72,8 +72,10 @@ type testServer struct {
 	peers           []string
 	isCopied        bool
 	hostConfig      HostConfig
-	process         atomic.Pointer[testProcess]
-	blocks          [blockCount]atomic.Int64
+	// onOpen, if set, is called before a new process can be reached.
+	onOpen  func(*testProcess)
+	process atomic.Pointer[testProcess]
+	blocks  [blockCount]atomic.Int64
 	// blockMutexes order writes and resynchronization.
 	blockMutexes [blockCount]sync.Mutex
 
@@ -316,6 +318,9 @@ func (s *testServer) tryOpenCopy() (err error) {
 		store := p.state.store
 		p.state.store = func(stored state, mode syncMode) error {
 			return p.accessDisk(func() error { return store(stored, mode) })
+		}
+		if s.onOpen != nil {
+			s.onOpen(p)
 		}
 		s.process.Store(p)
 	}

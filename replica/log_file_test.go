@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 )
@@ -18,6 +19,8 @@ import (
 // faultyFile has a page cache and a disk.
 type faultyFile struct {
 	memoryFile
+	// mutex guards data and synced during writes and syncs.
+	mutex  sync.Mutex
 	synced []byte
 	// unreadableOffset is that of a sector, if isUnreadable is set.
 	unreadableOffset int64
@@ -36,10 +39,18 @@ func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.memoryFile.ReadAt(buffer, offset)
 }
 
+func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.memoryFile.WriteAt(data, offset)
+}
+
 func (f *faultyFile) syncData() error {
 	if f.beforeSync != nil {
 		f.beforeSync()
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.synced = slices.Clone(f.data)
 	return nil
 }

@@ -40,6 +40,20 @@ func TestPromoteRefusesPartlyResynchronizedRollback(t *testing.T) {
 	}
 }
 
+// Bug 903. A secondary syncs its write counter, so it does not look like a rollback.
+func TestSecondaryCanBePromotedAfterPowerLossAndWrite(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	cutPower := b.trackCounterSyncs()
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	term.requireWrite(0, 2)
+	cutPower()
+	term.reconnectPeer(b).requireWrite(2, 1)
+	a.crashProcess()
+	requireError(t, b.getCopy().Promote(t.Context()), nil)
+	b.waitForTerm().requireBlock(0, 2)
+}
+
 // Bug 903. The copy's state equals that of a rollback, after which the mirrored write would leave data of no single time.
 func TestCompleteCopyCanBePromotedAfterWriteDuringComparison(t *testing.T) {
 	a, b := createPair(t, modeFiles)

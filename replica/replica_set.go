@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jinhae-cloud/volease"
@@ -23,6 +24,8 @@ type replicaSet struct {
 	Anonymous anonymousMembers `json:"anonymous,omitzero"`
 	// History has the tokens of the last generations before Generation, in ascending order.
 	History []uint64 `json:"history,omitzero"`
+	// LastSequences has, for tokens of History, the last write of that term that its successor had.
+	LastSequences map[uint64]uint64 `json:"last_sequences,omitzero"`
 }
 
 // anonymousMembers are members whose IDs are unknown: the other copy of a directory of format 1, or the other first
@@ -62,7 +65,7 @@ func (s replicaSet) hasAtLeast(generation volease.Generation) bool {
 // beginAdvance returns what the holder with token stores before it publishes: a new generation with the union (G1, step 2).
 func (s replicaSet) beginAdvance(token uint64, target []CopyID) replicaSet {
 	next := replicaSet{HasGeneration: true, Generation: s.Generation.Next(token), Members: sortMembers(s.Members, target), Anonymous: s.Anonymous}
-	if next.History = s.History; token != s.Generation.Token {
+	if next.History, next.LastSequences = s.History, s.LastSequences; token != s.Generation.Token {
 		next.History = append(slices.Clip(s.History[max(0, len(s.History)+1-maxHistoryLength):]), s.Generation.Token)
 	}
 	return next
@@ -70,13 +73,31 @@ func (s replicaSet) beginAdvance(token uint64, target []CopyID) replicaSet {
 
 // finishAdvance returns what the holder stores after it has published (G1, step 4).
 func (s replicaSet) finishAdvance(target []CopyID) replicaSet {
-	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target, History: s.History}
+	return replicaSet{HasGeneration: true, Generation: s.Generation, Members: target, History: s.History, LastSequences: s.LastSequences}
 }
 
 // hasSkippedTerm reports whether the generation of s provably descends from none that the term with token has created.
 func (s replicaSet) hasSkippedTerm(token uint64) bool {
 	tokens := append(slices.Clip(s.History), s.Generation.Token)
 	return token > tokens[0] && !slices.Contains(tokens, token)
+}
+
+// addLastWrite records the last write with which a later term has begun, if that is from the term of the generation.
+func (s replicaSet) addLastWrite(last position) replicaSet {
+	if last.Token == 0 || last.Token != s.Generation.Token {
+		return s
+	}
+	sequences := map[uint64]uint64{}
+	maps.Copy(sequences, s.LastSequences)
+	maps.DeleteFunc(sequences, func(token, _ uint64) bool { return !slices.Contains(s.History, token) })
+	sequences[last.Token], s.LastSequences = last.Sequence, sequences
+	return s
+}
+
+// hasSkippedWrite reports whether the generation of s provably descends from a copy without the write at p.
+func (s replicaSet) hasSkippedWrite(p position) bool {
+	last, isKnown := s.LastSequences[p.Token]
+	return isKnown && last < p.Sequence
 }
 
 // mergeSet returns what a recipient stores: the higher generation and, for equal ones, the smaller set (G1).

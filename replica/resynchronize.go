@@ -68,11 +68,11 @@ func (t *Term) checkOwnCounter(witness report) error {
 	return errors.Join(errRolledBack, err)
 }
 
-// hasDiverged reports whether the copy with r has writes of a term that this copy has skipped. A term advances before it
-// acknowledges a write, so this copy descends from a rollback that no running node could detect.
+// hasDiverged reports whether the copy with r knows an acknowledged write that this copy has skipped, alone or with its
+// whole term, which has advanced first. This copy then descends from a rollback that no running node could detect.
 func (t *Term) hasDiverged(r report) bool {
-	set := t.owner.state.getSnapshot().replicaSet
-	return r.HasGeneration && set.hasSkippedTerm(r.Generation.Token) && set.hasSkippedTerm(r.Counter.Acknowledged.Token)
+	set, acknowledged := t.owner.state.getSnapshot().addLastWrite(t.inheritedWrite), r.Counter.Acknowledged
+	return r.HasGeneration && (set.hasSkippedWrite(acknowledged) || set.hasSkippedTerm(r.Generation.Token) && set.hasSkippedTerm(acknowledged.Token))
 }
 
 // checkPeerCounter keeps a rolled-back copy from winning while it waits for its resynchronization.

@@ -55,8 +55,29 @@ func (c *Copy) buildReport() (report, error) {
 	return r, snapshot.err
 }
 
-// ApplyWrite runs write for the primary, or returns ErrFenced if session has ended. The pieces of one Term.Write may take several calls.
+// ApplyWrite runs write for the primary, or returns ErrFenced if session has ended. The copy then counts the Term.Write of
+// session as complete, so write must store all of it that ApplyPartialWrite has not.
 func (c *Copy) ApplyWrite(session Session, write func() error) error {
+	return c.admitWrite(session, func(w *mirroredWrite) error {
+		if err := write(); err != nil || w == nil {
+			return err
+		}
+		begun := c.appliedWrites.addWrite(*w)
+		if err := c.counter.raiseTo(writeCounter{Begun: begun, Acknowledged: w.Acknowledged}); err != nil {
+			return err
+		}
+		return c.counter.syncBegun(begun)
+	})
+}
+
+// ApplyPartialWrite is ApplyWrite for a store that sends one Term.Write in pieces. Once all other pieces have returned,
+// pass the last one, which may be empty, to ApplyWrite.
+func (c *Copy) ApplyPartialWrite(session Session, write func() error) error {
+	return c.admitWrite(session, func(*mirroredWrite) error { return write() })
+}
+
+// admitWrite passes nil to apply unless session is from Term.Write.
+func (c *Copy) admitWrite(session Session, apply func(*mirroredWrite) error) error {
 	session, payload, err := session.splitPayload()
 	if err != nil {
 		return err
@@ -65,10 +86,7 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 		if err := c.prepareWrite(session, payload); err != nil {
 			return err
 		}
-		if err := write(); err != nil || payload.Write == nil {
-			return err
-		}
-		return c.counter.raiseTo(writeCounter{Begun: c.appliedWrites.addWrite(*payload.Write), Acknowledged: payload.Write.Acknowledged})
+		return apply(payload.Write)
 	})
 }
 
@@ -99,6 +117,9 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 func (c *Copy) applyUpdate(session Session, u update) error {
 	return c.fence.Admit(session, func() error {
 		if err := c.updateCounter(u); err != nil {
+			return err
+		}
+		if err := c.counter.syncBegun(u.Begun); err != nil {
 			return err
 		}
 		return c.state.change(func(s *state) {

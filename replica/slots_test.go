@@ -136,7 +136,8 @@ func TestUpdateDoesNotChangeHardLink(t *testing.T) {
 	requireEqual(t, "the content of the link", string(f.readBytes()), string(expected))
 }
 
-// Bug 572. 4ef5e91 takes 6 and 4 syncs. The child process syncs a marker directory before and after each return.
+// Bug 572. 4ef5e91 takes 6 and 4 syncs. Bug 902 needs one for the write counter.
+// The child process syncs a marker directory before and after each return.
 func TestReturnOfCopyTakesFewSyncs(t *testing.T) {
 	const variable = "REPLICA_TEST_MARKER"
 	if marker := os.Getenv(variable); marker != "" {
@@ -168,6 +169,6 @@ func TestReturnOfCopyTakesFewSyncs(t *testing.T) {
 	requireError(t, err, nil)
 	phases := regexp.MustCompile(`fsync\(\d+<`+regexp.QuoteMeta(marker)+`>`).Split(string(trace), -1)
 	requireEqual(t, "the number of phases", len(phases), 5)
-	requireEqual(t, "the number of syncs for the return of a former primary", strings.Count(phases[1], "sync("), 4)
-	requireEqual(t, "the number of syncs for the return of a secondary", strings.Count(phases[3], "sync("), 3)
+	requireEqual(t, "the number of syncs for the return of a former primary", strings.Count(phases[1], "sync("), 5)
+	requireEqual(t, "the number of syncs for the return of a secondary", strings.Count(phases[3], "sync("), 4)
 }

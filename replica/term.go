@@ -17,6 +17,8 @@ var ErrNotPrimary = errors.New("replica: the term has ended")
 type Term struct {
 	owner *Copy
 	lease *volease.Lease
+	// inheritedWrite is counterFile.getCompleteBegun at the start of the term.
+	inheritedWrite position
 	// contacted is closed once each peer has had its first chance to stay in the replica set.
 	contacted chan struct{}
 	// mutex is held for reading during each write and each commit.
