@@ -156,12 +156,11 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
 - **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
-  [811](bugs/open/bug-811-snapshot-between-pieces.md), [821](bugs/open/bug-821-isolated-rollback.md),
+  [821](bugs/open/bug-821-isolated-rollback.md),
   [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
-  [912](bugs/open/bug-912-changed-cell-without-map.md), [902](bugs/open/bug-902-rollback-within-term-overwrites-witness.md),
+  [912](bugs/open/bug-912-changed-cell-without-map.md), [1023](bugs/open/bug-1023-rollback-of-last-write.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
-  [907](bugs/open/bug-907-failed-write-to-hole.md), [998](bugs/open/bug-998-primary-with-outdated-placement.md),
-  [999](bugs/open/bug-999-outdated-checksum-without-tag.md)
+  [907](bugs/open/bug-907-failed-write-to-hole.md), [998](bugs/open/bug-998-primary-with-outdated-placement.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -398,10 +397,14 @@ the history of expirations.
   [880](bugs/fixed/bug-880-emptied-copy-of-fixed-pair-answers.md), [900](bugs/fixed/bug-900-state-file-growth-on-full-disk.md),
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
   [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
-  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md), [996](bugs/fixed/bug-996-untagged-sector-not-repaired.md)
+  [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md), [996](bugs/fixed/bug-996-untagged-sector-not-repaired.md),
+  [999](bugs/fixed/bug-999-outdated-checksum-without-tag.md)
 - **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
   [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md),
-  [995](bugs/fixed/bug-995-addition-succeeds-after-term.md), [997](bugs/fixed/bug-997-addition-harms-current-copy.md)
+  [995](bugs/fixed/bug-995-addition-succeeds-after-term.md), [997](bugs/fixed/bug-997-addition-harms-current-copy.md),
+  [811](bugs/fixed/bug-811-snapshot-between-pieces.md), [902](bugs/fixed/bug-902-rollback-within-term-overwrites-witness.md),
+  [1020](bugs/fixed/bug-1020-addition-fails-beside-other-change.md), [1021](bugs/fixed/bug-1021-distant-copy-is-not-resynchronized.md),
+  [1022](bugs/fixed/bug-1022-repeated-addition-drops-silent-copy.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),

@@ -47,10 +47,8 @@ The two slower failovers stay, as costs of F14.
 Testers of the fixes for those finds showed further cases of 972 and 999, and three regressions that have no bug file or test yet:
 
 - **From 989:** Servers miss a move, their old pod hangs, and a third pod is dead. The slowest grant took 16 and 41 s, against 5 s with `d0ca6e42`. `ListSilentCellAddresses` moves only one remote address forward, and the search ends if that refuses.
-- **From 995:** `add-copy` fails with a false "concurrent command" error beside other changes, because `AddCopy` sets `added` before `set-placement` has succeeded. With a concurrent `remove-copy`, one copy was left in 4 of 4 runs.
-- **From 995:** `exchangePlacement` has a timeout of 1 s whatever `--peer-timeout` says, so a copy with a longer round trip is never resynchronized.
 
-No test fails without these parts of fixes: 987's interval in `map_check.go`, 989's call in `planSearch`, 995's exchange before a resynchronization, and 997's limits on peers and free space.
+No test fails without these parts of fixes: 987's interval in `map_check.go`, 989's call in `planSearch`.
 
 `TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
 

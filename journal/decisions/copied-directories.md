@@ -23,7 +23,7 @@ Where the source does win ([bug 810](../bugs/open/bug-810-rollback-without-witne
 | Option | Assessment |
 | --- | --- |
 | A sole copy refuses its resynchronization | Misses a target that has filled another copy, and stops the repair of a restored sole copy. |
-| Compare the write counters at the start of each term | A power loss lowers them, so healthy copies would be refused. Without it, [bug 902](../bugs/open/bug-902-rollback-within-term-overwrites-witness.md) stays. |
+| Compare the write counters at the start of each term | A power loss lowers them, so healthy copies would be refused. [Bug 902](../bugs/fixed/bug-902-rollback-within-term-overwrites-witness.md) added it later, with a sync in each write. |
 | The replica set has the tokens of its last 16 terms with an advance | Chosen. Each term advances before its first acknowledgment, so a copy with an acknowledged write of a missing term is of another history. |
 
 `Promote` clears that list, because the operator has given up the other copies. A primary of the previous release drops it, which only ends the check for earlier terms.

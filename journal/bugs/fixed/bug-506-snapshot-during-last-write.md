@@ -12,6 +12,6 @@
 - **Found by:** a review of the known failures (a model), which reopened the case above. With a store that has concurrent writes, on real processes, a restored secondary returned old data although the primary answered.
 - **Cause:** The counter was the highest write, and said nothing about earlier ones. The argument above assumes that writes are acknowledged in any order.
 - **Fix:** `Term.Write` waits for the writes that began earlier, and a secondary counts only the writes before its first gap. The acknowledged writes are then a prefix, and the copy with the highest counter has all of them.
-  A write that arrives in pieces remains: [bug 811](../open/bug-811-snapshot-between-pieces.md).
+  A write that arrives in pieces was [bug 811](../fixed/bug-811-snapshot-between-pieces.md).
 - **Test:** `TestSnapshotDuringConcurrentWritesLosesNone` in `replica`, with a mutant for each half.
 - **Cost:** A slow write delays the acknowledgment of later concurrent ones, as it already delayed reads. The writes themselves still run in parallel. Each mirrored write carries one more position. It needs the new code on both copies.
