@@ -160,7 +160,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
   [912](bugs/open/bug-912-changed-cell-without-map.md), [1023](bugs/open/bug-1023-rollback-of-last-write.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
-  [907](bugs/open/bug-907-failed-write-to-hole.md), [998](bugs/open/bug-998-primary-with-outdated-placement.md)
+  [998](bugs/open/bug-998-primary-with-outdated-placement.md)
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -398,7 +398,7 @@ the history of expirations.
   [901](bugs/fixed/bug-901-promotion-of-partial-rollback.md), [904](bugs/fixed/bug-904-power-loss-hides-lost-history.md),
   [905](bugs/fixed/bug-905-move-during-upgrade.md), [990](bugs/fixed/bug-990-outdated-checksum-restores-old-data.md),
   [994](bugs/fixed/bug-994-repeated-creation-keeps-size.md), [996](bugs/fixed/bug-996-untagged-sector-not-repaired.md),
-  [999](bugs/fixed/bug-999-outdated-checksum-without-tag.md)
+  [907](bugs/fixed/bug-907-failed-write-to-hole.md), [999](bugs/fixed/bug-999-outdated-checksum-without-tag.md)
 - **A secondary did not learn what its primary knew:** [991](bugs/fixed/bug-991-removal-undoes-added-copy.md),
   [992](bugs/fixed/bug-992-secondary-witness-is-overwritten.md), [993](bugs/fixed/bug-993-secondary-keeps-removed-server.md),
   [995](bugs/fixed/bug-995-addition-succeeds-after-term.md), [997](bugs/fixed/bug-997-addition-harms-current-copy.md),

@@ -169,16 +169,23 @@ func TestDamageAfterPowerLossDoesNotRestorePreviousRecord(t *testing.T) {
 // Bug 760. The file system fails, and loses what the counter's last sync did not cover.
 func TestLossOfUnsyncedCounterIsNoRollback(t *testing.T) {
 	a, b := createPair(t, modeLog)
-	path := filepath.Join(a.directory, counterFileName)
-	file := &faultyFile{memoryFile: memoryFile{readTestFile(t, path)}, synced: readTestFile(t, path)}
-	a.getCopy().counter.blocks = file
+	cutPower := a.trackCounterSyncs()
 	term := a.waitForCompleteTerm()
 	b.stopProcess()
 	for block := range blockCount {
 		term.requireWrite(block, 1)
 	}
-	a.crashProcess()
-	requireError(t, os.WriteFile(path, file.synced, 0o600), nil)
+	cutPower()
 	requireEqual(t, "the role", a.openCopy().GetStatus().Role, RoleSecondary)
 	a.waitForTerm().requireBlock(blockCount-1, 1)
+}
+
+// Bug 760. No write syncs the counter that the advance has raised.
+func TestLossOfUnsyncedCounterAfterAdvanceIsNoRollback(t *testing.T) {
+	a, _ := createPair(t, modeLog)
+	cutPower := a.trackCounterSyncs()
+	requireError(t, a.waitForCompleteTerm().advanceUnless(t.Context(), func() bool { return false }), nil)
+	cutPower()
+	a.openCopy()
+	requireEqual(t, "IsRolledBack", a.getState().IsRolledBack, false)
 }

@@ -44,11 +44,11 @@ They also read each changed test. These were less strict, and were repaired: `re
 
 The two slower failovers stay, as costs of F14.
 
-Testers of the fixes for those finds showed further cases of 972 and 999, and three regressions that have no bug file or test yet:
+Testers of the fixes for those finds showed further cases of 972 and 999, the regressions 1020 and 1021, and one that has no bug file or test yet:
 
 - **From 989:** Servers miss a move, their old pod hangs, and a third pod is dead. The slowest grant took 16 and 41 s, against 5 s with `d0ca6e42`. `ListSilentCellAddresses` moves only one remote address forward, and the search ends if that refuses.
 
-No test fails without these parts of fixes: 987's interval in `map_check.go`, 989's call in `planSearch`.
+No test fails without these parts of fixes: 987's interval in `map_check.go`, and 989's call in `planSearch`.
 
 `TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
 

@@ -9,5 +9,5 @@
 - **Rejected:** A limit that is synced once for many writes hides that many. To save each block before a resynchronization needs the store's help, and unlimited space.
 - **Test:** `TestReturningCopyKeepsWritesAfterRollbackWithinTerm` in `replica`. `TestReturningCopyIsResynchronizedWithoutRollback`, `TestInterruptedWriteIsDiscardedAfterPowerLossOfBothCopies` and
   `TestEveryCurrentCopyTakesOverAfterRandomDiskFaults` require that no power loss needs an operator. The second now loses only unsynced changes. Each part has a mutant.
-- **Cost:** One more sync in each write on each copy, and one at the end of a resynchronization. COST902
+- **Cost:** One more sync in each write on each copy, and one at the end of a resynchronization.
   [Bug 1023](../open/bug-1023-rollback-of-last-write.md) remains.

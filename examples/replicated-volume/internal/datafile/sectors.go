@@ -50,8 +50,13 @@ func (f *File) readCommitted(sectors []byte, offset int64) bool {
 
 // readDamaged finds unreadable sectors before it takes writeMutex, because a disk can take many seconds to fail a read.
 func (f *File) readDamaged(sectors []byte, offset int64) error {
-	if err := f.readBlocks(sectors, offset); err != nil {
-		return err
+	err := f.readBlocks(sectors, offset)
+	for lastOffset := int64(-1); err != nil; {
+		damage, isDamage := errors.AsType[*DamageError](err)
+		if !isDamage || damage.Offset <= lastOffset || !f.zeroUnallocatedBlocks(damage) {
+			return err
+		}
+		lastOffset, err = damage.Offset, f.readBlocks(sectors, offset)
 	}
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
