@@ -24,7 +24,7 @@ func TestUnreadableBlockWithDataIsNotZeroed(t *testing.T) {
 	requireNoError(t, f.Write(fillSectors("a"), 0))
 	requireNoError(t, f.checksums.writeEntries([]entry{{current: computeChecksum(fillSectors("a"))}}, 0))
 	injectFaults(f).unreadableSectors[0] = true
-	requireDamage(t, f, 0, 8)
+	requireError(t, requireDamage(t, f, 0, 8), syscall.EIO.Error())
 }
 
 // Bug 907. The data file has lost an acknowledged block.
@@ -32,5 +32,5 @@ func TestUnreadableHoleWithChecksumsIsNotZeroed(t *testing.T) {
 	f, _ := createFile(t)
 	requireNoError(t, f.checksums.writeEntries(computeEntries(fillSectors("a")), 0))
 	injectFaults(f).unreadableSectors[0] = true
-	requireDamage(t, f, 0, 8)
+	requireError(t, requireDamage(t, f, 0, 8), syscall.EIO.Error())
 }
