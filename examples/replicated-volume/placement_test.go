@@ -142,7 +142,7 @@ func TestAdditionWaitsForCurrentCopyWithoutPlacement(t *testing.T) {
 	requireFailure(t, addition, "a concurrent command has set the placement")
 }
 
-// Bug 1020. A removal is stored between the status that AddCopy has read and its first change.
+// Bug 1020. The primary is removed between the status that AddCopy has read and its first change.
 func TestAdditionIsRepeatedAfterConcurrentRemoval(t *testing.T) {
 	f := startTestFleet(t, 3)
 	c := f.createVolume(t, "volume", f.addresses[:2]...)
@@ -151,7 +151,7 @@ func TestAdditionIsRepeatedAfterConcurrentRemoval(t *testing.T) {
 	ctx := newContext(t)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		if request.In.URL.Path == "/set-placement" {
-			removal.Do(func() { removalError = c.volume.RemoveCopy(ctx, f.addresses[1]) })
+			removal.Do(func() { removalError = c.volume.RemoveCopy(ctx, f.addresses[0]) })
 		}
 	}})
 	t.Cleanup(proxy.Close)
@@ -160,8 +160,8 @@ func TestAdditionIsRepeatedAfterConcurrentRemoval(t *testing.T) {
 	volume.Transport.Proxy = &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()}
 	requireNoError(t, volume.AddCopy(ctx, f.addresses[2]))
 	removal.Do(func() { removalError = errors.New("the proxy has seen no set-placement") })
-	status, err := c.volume.GetStatus(ctx, f.addresses[0])
-	if expected := []string{f.addresses[0], f.addresses[2]}; errors.Join(err, removalError) != nil || !slices.Equal(status.Placement.Servers, expected) {
+	status, err := c.volume.GetStatus(ctx, f.addresses[1])
+	if expected := f.addresses[1:]; errors.Join(err, removalError) != nil || !slices.Equal(status.Placement.Servers, expected) {
 		t.Fatalf("the placement is %v (error: %v), expected %v", status.Placement.Servers, errors.Join(err, removalError), expected)
 	}
 }
