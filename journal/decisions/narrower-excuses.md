@@ -14,7 +14,7 @@ milliseconds, no moves and only forced drains. Suspended time counted against no
 | Slow writes | Removed earlier, with bug 612. | |
 | A delayed trial that passes | It is void too. The first trial without a delay decides. | Two delayed passes end the test, so that a late host only doubles its duration. |
 | Acceptor state on a tmpfs | Only the histories are there. | |
-| Marks without an upper bound | Those of bugs 56, 57, 58, 63, 125 and 574 have one. The others mark a single lease or already had a timeout. | |
+| Marks without an upper bound | Those of bugs 56, 57, 58, 63 and 125 have one. Most others mark a single lease or already had a timeout. | Bug 574 has no bound: its record lasts as long as the mass change, 18 s in the test. One case of bug 63 loses 50 of 300 contests. |
 | One mark for all schedules of a bug | Each file has its own. | Two had passed unnoticed. |
 
 A reduced schedule often fails with fewer than one seed in ten. A strict mark on it would fail CI after any change of the datagrams, and a search over 100 seeds took 10 s and could still miss.

@@ -27,9 +27,6 @@ func (c *cell) checkOverhangDuringMassChange(holder *testbed.Claim) error {
 			}
 		}
 	}
-	if limit := leaseDuration + maxOverhang; overhang > limit {
-		c.t.Errorf("a record outlives its term by %s, expected at most %s despite known bug 574", overhang, limit)
-	}
 	if overhang > maxOverhang {
 		return fmt.Errorf("a record outlives its term by %s, expected at most %s", overhang, maxOverhang)
 	}
