@@ -1,8 +1,8 @@
 package agent
 
 import (
+	"io"
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,36 +16,30 @@ type admissionQueue chan struct{}
 
 func newAdmissionQueue() admissionQueue { return make(admissionQueue, admissionsPerRound) }
 
-// admissionBacklog describes the calls of one connection that wait for admission. Their unread bodies can fill its
-// HTTP/2 flow-control window, and so hold up a Heartbeat on the same connection.
-type admissionBacklog struct {
-	callCount atomic.Int64
-	// admittedLateAt is the rawTime at which a call was last admitted after more than maxSessionSweepDelay.
-	admittedLateAt atomic.Int64
+// admittedBody makes its call wait for admission once it has been read. An unread body would fill the HTTP/2
+// flow-control window of its connection, and so hold up a Heartbeat.
+type admittedBody struct {
+	io.ReadCloser
+	table *table
+	// queue is nil after the admission.
+	queue admissionQueue
 }
 
-// findLastDelay returns the latest time at which the backlog can have held up a request, or 0.
-func (b *admissionBacklog) findLastDelay(now rawTime) rawTime {
-	switch {
-	case b == nil:
-		return 0
-	case b.callCount.Load() > 0:
-		return now
-	default:
-		return rawTime(b.admittedLateAt.Load())
+func (b *admittedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && b.queue != nil {
+		b.table.recordRunQueueDelay(b.queue.waitForTurn())
+		b.queue = nil
 	}
+	return count, err
 }
 
-// admitCall waits for the turn in queue of a call that belongs to backlog, and records the delays that it shows.
-func (t *table) admitCall(queue admissionQueue, backlog *admissionBacklog) {
-	backlog.callCount.Add(1)
-	defer backlog.callCount.Add(-1)
-	startedAt := time.Now()
-	if queue.waitForTurn() > maxSessionSweepDelay {
-		t.isOverloaded.Store(true)
-	}
-	if time.Since(startedAt) > maxSessionSweepDelay {
-		backlog.admittedLateAt.Store(int64(t.readRawTime()))
+func (t *table) recordRunQueueDelay(delay time.Duration) {
+	for {
+		longest := t.longestRunQueueDelay.Load()
+		if int64(delay) <= longest || t.longestRunQueueDelay.CompareAndSwap(longest, int64(delay)) {
+			return
+		}
 	}
 }
 

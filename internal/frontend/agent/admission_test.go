@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -24,7 +26,10 @@ func newTestEndpoint(t *testing.T, handler http.HandlerFunc) (*endpoint, context
 func TestFloodWaitsForAdmissionAndDelaysNoLeaseCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		served := make(chan string, 3)
-		e, ctx := newTestEndpoint(t, func(_ http.ResponseWriter, request *http.Request) { served <- request.URL.Path })
+		e, ctx := newTestEndpoint(t, func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.ReadAll(request.Body)
+			served <- request.URL.Path
+		})
 		startCall := func(procedure string, expectedServedCount int) {
 			go e.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, nil))
 			if synctest.Wait(); len(served) != expectedServedCount {
@@ -43,15 +48,16 @@ func TestFloodWaitsForAdmissionAndDelaysNoLeaseCall(t *testing.T) {
 		startCall(voleasev1.AgentServiceHeartbeatProcedure, 2)
 		time.Sleep(2 * maxSessionSweepDelay)
 		<-e.otherCalls
-		if synctest.Wait(); len(served) != 3 || e.table.isOverloaded.Load() {
-			t.Errorf("%d calls are served and isOverloaded is %t after a long wait for a slot, expected 3 and false", len(served), e.table.isOverloaded.Load())
+		synctest.Wait()
+		if delay := e.table.longestRunQueueDelay.Load(); len(served) != 3 || delay != 0 {
+			t.Errorf("%d calls are served and longestRunQueueDelay is %d after a long wait for a slot, expected 3 and 0", len(served), delay)
 		}
 	})
 }
 
 func TestLongRunQueueIsOverload(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	e, ctx := newTestEndpoint(t, func(http.ResponseWriter, *http.Request) {})
+	e, ctx := newTestEndpoint(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.ReadAll(request.Body) })
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for range 8 { // Each goroutine runs until its preemption after 10 ms.
@@ -61,37 +67,45 @@ func TestLongRunQueueIsOverload(t *testing.T) {
 			}
 		}()
 	}
-	for !e.table.isOverloaded.Load() {
+	for time.Duration(e.table.longestRunQueueDelay.Load()) <= maxSessionSweepDelay {
 		if ctx.Err() != nil {
-			t.Fatal("isOverloaded is false beside 8 busy goroutines, expected true")
+			t.Fatal("longestRunQueueDelay is short beside 8 busy goroutines, expected more than maxSessionSweepDelay")
 		}
 		e.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, voleasev1.AgentServiceLookupProcedure, nil))
 	}
 }
 
-// Bug 951.
-func TestAdmissionPostponesOnlySessionOfSameConnection(t *testing.T) {
+// Bug 1060: only an unread body takes up the flow-control window that a Heartbeat needs.
+func TestCallIsReadBeforeItWaitsForAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, queue := newMonitoredFixture(), newAdmissionQueue()
-		queued, hung := f.addLease(1), f.addLease(2)
-		var backlog admissionBacklog
-		s, _, _ := f.beginHeartbeat(1, &backlog)
-		f.endHeartbeat(s, f.readRawTime())
+		e, ctx := newTestEndpoint(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.ReadAll(request.Body) })
 		for range admissionsPerRound {
-			queue <- struct{}{}
+			e.otherCalls <- struct{}{}
 		}
-		go f.admitCall(queue, &backlog)
-		time.Sleep(2 * maxSessionSweepDelay)
-		if f.runFor(2 * failoverTimeout); queued.hasEnded || !hung.hasEnded {
-			t.Errorf("hasEnded is %t for the connection with a queued call and %t for the other, expected false and true", queued.hasEnded, hung.hasEnded)
+		body := bytes.NewBuffer(make([]byte, 2<<20))
+		go e.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, voleasev1.AgentServiceLookupProcedure, body))
+		if synctest.Wait(); body.Len() > 0 {
+			t.Errorf("a waiting call has %d unread bytes, expected 0", body.Len())
 		}
-		<-queue
-		synctest.Wait()
-		if f.runFor(failoverTimeout / 2); queued.hasEnded {
-			t.Error("the session has ended right after a late admission")
-		}
-		if f.runFor(failoverTimeout / 2); !queued.hasEnded {
-			t.Error("the session has outlasted the failover timeout after a late admission")
-		}
+		<-e.otherCalls
 	})
+}
+
+// Bug 1060.
+func TestLastingOverloadPostponesSessionTimeoutOnce(t *testing.T) {
+	for _, delay := range []time.Duration{2 * maxSessionSweepDelay, 10 * maxSessionSweepDelay} {
+		f := newMonitoredFixture()
+		lease := f.addLease(1)
+		s, _, _ := f.beginHeartbeat(1)
+		f.endHeartbeat(s, f.readRawTime())
+		var elapsed time.Duration
+		for ; !lease.hasEnded && elapsed < maxKeepAliveTimeout; elapsed += maxSessionSweepDelay {
+			f.recordRunQueueDelay(delay)
+			f.recordRunQueueDelay(0)
+			f.runFor(maxSessionSweepDelay)
+		}
+		if expected := f.sessionTimeout.getGracePeriod() + heartbeatStepCount*delay; elapsed < expected || elapsed > expected+2*maxSessionSweepDelay {
+			t.Errorf("the session has ended after %s with run queue delays of %s, expected %s", elapsed, delay, expected)
+		}
+	}
 }

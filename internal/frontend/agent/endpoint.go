@@ -21,7 +21,6 @@ type peer struct {
 	socket     net.Conn
 	connection *connection
 	usage      *connectionUsage
-	backlog    admissionBacklog
 }
 
 // peerKey is the context key of a request's *peer.
@@ -116,7 +115,8 @@ func (e *endpoint) ServeHTTP(response http.ResponseWriter, request *http.Request
 		queue = e.leaseCalls
 	}
 	if procedure != voleasev1.AgentServiceHeartbeatProcedure {
-		e.table.admitCall(queue, &sender.backlog)
+		request = request.WithContext(request.Context()) // A handler must not change the server's request.
+		request.Body = &admittedBody{ReadCloser: request.Body, table: e.table, queue: queue}
 	}
 	e.handler.ServeHTTP(response, request)
 }

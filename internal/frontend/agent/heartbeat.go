@@ -28,8 +28,8 @@ func (s sessionTimeout) getGracePeriod() time.Duration { return time.Duration(s)
 type sessionSweep struct {
 	livenessEpoch uint64
 	dueAt         rawTime
-	// stalledAt is the time of the latest sweep that followed a lapse or was late.
-	stalledAt rawTime
+	// lapsedAt is the time of the latest sweep that followed a lapse.
+	lapsedAt rawTime
 }
 
 // Heartbeat implements voleasev1.AgentServiceHandler.
@@ -41,7 +41,7 @@ func (a *Agent) Heartbeat(ctx context.Context, request *voleasev1.HeartbeatReque
 	if request.SessionId == 0 {
 		return nil, newArgumentError("session_id is 0, expected a random number")
 	}
-	s, delay, err := a.table.beginHeartbeat(request.SessionId, &getPeer(ctx).backlog)
+	s, delay, err := a.table.beginHeartbeat(request.SessionId)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
@@ -81,7 +81,7 @@ func (t *table) openSession(id uint64) (*session, error) {
 }
 
 // beginHeartbeat returns a delay that leaves the client time for another request before its deadline.
-func (t *table) beginHeartbeat(id uint64, backlog *admissionBacklog) (*session, time.Duration, error) {
+func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s, err := t.openSession(id)
@@ -89,7 +89,6 @@ func (t *table) beginHeartbeat(id uint64, backlog *admissionBacklog) (*session, 
 		return nil, 0, err
 	}
 	s.runningCallCount++
-	s.backlog = backlog
 	return s, min(t.sessionTimeout.getInterval(), max(minKeepAliveDelay, s.deadline.Sub(t.liveness.Now())/3)), nil
 }
 
@@ -107,21 +106,24 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
 //
-// The timeouts begin anew after a lapse, a late sweep or a long run queue. Each means a stall or an overload, which can have held up
-// the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
-// A wait for admission counts only for the sessions whose heartbeats use the same connection.
+// The timeouts begin anew after a lapse, in which a hung host would not fail over early either (F13). A late sweep or a long run queue
+// can have held up each step of a healthy client's Heartbeat. Only the longest such delay counts, so a lasting overload adds a bounded time.
 func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
 	liveness, _ := t.liveness.Liveness()
-	hasLapsed := liveness.Epoch != t.sessionSweep.livenessEpoch || liveness.Deadline <= t.liveness.Now()
-	if t.isOverloaded.Swap(false) || hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
-		t.sessionSweep.stalledAt = now
+	if liveness.Epoch != t.sessionSweep.livenessEpoch || liveness.Deadline <= t.liveness.Now() {
+		t.sessionSweep.lapsedAt = now
 	}
+	agentDelay := max(now-t.sessionSweep.dueAt, time.Duration(t.longestRunQueueDelay.Swap(0)))
 	delay = gracePeriod
 	for id, s := range t.sessions {
-		dueAt := min(max(s.answeredAt, t.sessionSweep.stalledAt, s.backlog.findLastDelay(now))+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
+		startedAt := max(s.answeredAt, t.sessionSweep.lapsedAt)
+		if agentDelay > maxSessionSweepDelay {
+			s.postponedUntil = max(s.postponedUntil, min(now, startedAt+heartbeatStepCount*agentDelay)+gracePeriod)
+		}
+		dueAt := min(max(startedAt+gracePeriod, s.postponedUntil), s.answeredAt+maxKeepAliveTimeout)
 		switch {
 		case s.runningCallCount > 0:
 		case dueAt > now:

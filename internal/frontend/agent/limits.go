@@ -63,6 +63,8 @@ const (
 	// maxSessionSweepDelay is the longest delay of a sweep of the sessions that shows no overload. A request waits for
 	// the scheduler several times, so it is a small part of the shortest session timeout.
 	maxSessionSweepDelay = 20 * time.Millisecond
+	// heartbeatStepCount is the number of times that a Heartbeat response and the next request can wait for the scheduler.
+	heartbeatStepCount = 6
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
 	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.

@@ -37,8 +37,8 @@ type session struct {
 	supportingEpoch uint64
 	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
 	answeredAt rawTime
-	// backlog belongs to the connection of the latest Heartbeat, and is nil before the first.
-	backlog          *admissionBacklog
+	// postponedUntil is the time before which delays of the agent can explain a missing Heartbeat.
+	postponedUntil   rawTime
 	runningCallCount int
 	isTimedOut       bool
 }

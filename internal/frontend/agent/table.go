@@ -46,8 +46,8 @@ type table struct {
 	sessionTimeout sessionTimeout
 	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
 	sweepRequests chan struct{}
-	// isOverloaded tells the next sweep of the sessions that a call has waited long in the run queue.
-	isOverloaded atomic.Bool
+	// longestRunQueueDelay is the longest pass of a call through the run queue since the last sweep of the sessions.
+	longestRunQueueDelay atomic.Int64
 
 	// mutex is what every Heartbeat waits for, so loops over claims use iterateSlice or iterateMap.
 	mutex sync.Locker
