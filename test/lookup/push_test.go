@@ -11,7 +11,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // maxPushDelay is the time from a grant to the answer of a watch, if no datagram is lost.
@@ -46,8 +45,8 @@ func newWatchedCell(t *testing.T) *watchedCell {
 			c.members = append(c.members, acceptor)
 		}
 	}
-	if len(c.members) != 2 {
-		t.Fatalf("the watch waits at %d members, expected 2", len(c.members))
+	if len(c.members) != 3 {
+		t.Fatalf("the watch waits at %d members, expected 3", len(c.members))
 	}
 	return c
 }
@@ -76,15 +75,43 @@ func TestWatchIsPromptWithoutFault(t *testing.T) {
 	}
 }
 
-func TestWatchIsPromptWithBothWaitMembersDown(t *testing.T) {
-	c := newWatchedCell(t)
-	for _, member := range c.members {
-		member.Stop()
+// Bug 746.
+func TestWatchIsPromptWithAnyTwoMembersDown(t *testing.T) {
+	for first := range 5 {
+		for second := range first {
+			c := newWatchedCell(t)
+			c.Acceptors[first].Stop()
+			c.Acceptors[second].Stop()
+			c.RunFor(2 * leaseDuration)
+			if err := c.checkHandoverDelays(); err != nil {
+				t.Errorf("members %d and %d are down: %v", first, second, err)
+			}
+		}
 	}
-	c.RunFor(2 * leaseDuration)
-	testenv.ExpectFailure(t, 746, c.checkHandoverDelays())
 }
 
+// In a burst, a reserve learns of a term by its renewal (R12).
+func TestRenewalIsNotPushedToStandingWait(t *testing.T) {
+	c := newWatchedCell(t)
+	c.Block(to(c.members[0]), withKind(wire.KindPropose))
+	renewals, pushes := c.Capture(from(c.b), to(c.members[0]), withKind(wire.KindRenew)), c.Capture(from(c.members[0]), isPush)
+	c.Block(to(c.members[0]), isRegistration)
+	c.requirePush(timing.HedgeDelay)
+	c.RunFor(2 * renewInterval)
+	if len(renewals.Packets) == 0 || len(pushes.Packets) > 0 {
+		t.Errorf("%d renewals and %d pushes, expected some and 0", len(renewals.Packets), len(pushes.Packets))
+	}
+}
+
+// runWithProbes calls ProbePaths of the watcher as its driver does.
+func (c *watchedCell) runWithProbes(duration time.Duration) {
+	for range duration / renewInterval {
+		c.vm.Submit(func(now clock.Instant) { c.vm.Engine.ProbePaths(now) })
+		c.RunFor(renewInterval)
+	}
+}
+
+// Bug 870.
 func TestWatchFromPartitionIsPromptAfterIt(t *testing.T) {
 	bed := testbed.New(t, 5, placement.Timing{})
 	c := &watchedCell{cell: &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}, vm: bed.AddReader("vm")}
@@ -97,28 +124,25 @@ func TestWatchFromPartitionIsPromptAfterIt(t *testing.T) {
 	partition := c.Block(from(c.vm), func(packet testbed.Packet) bool {
 		return slices.ContainsFunc(registrations.Packets, func(lost testbed.Packet) bool { return lost.To == packet.To })
 	})
-	c.RunFor(2 * leaseDuration)
+	c.runWithProbes(2 * leaseDuration)
 	partition.Remove()
-	c.RunFor(3 * leaseDuration)
-	testenv.ExpectFailure(t, 870, c.checkHandoverDelays())
+	c.runWithProbes(2 * renewInterval)
+	if err := c.checkHandoverDelays(); err != nil {
+		t.Error(err)
+	}
 }
 
-// Linux's connection tracking forgets a UDP flow with one exchange after 30 s, and then drops the pushes.
+// Bug 871: Linux's connection tracking forgets a UDP flow with one exchange after 30 s, and then drops the pushes.
 func TestIdleWatchKeepsFlowsOpen(t *testing.T) {
 	const flowTimeout = 30 * time.Second
 	c := newWatchedCell(t)
-	var err error
 	for range 4 {
 		sent := c.Capture(from(c.vm), isLookupClass)
-		for range flowTimeout / renewInterval {
-			c.vm.Submit(func(now clock.Instant) { c.vm.Engine.ProbePaths(now) })
-			c.RunFor(renewInterval)
-		}
+		c.runWithProbes(flowTimeout)
 		if slices.ContainsFunc(c.members, func(member *testbed.Acceptor) bool { return !slices.ContainsFunc(sent.Packets, to(member)) }) {
-			err = fmt.Errorf("the watcher sent one of its members nothing for %s", flowTimeout)
+			t.Errorf("the watcher sent one of its members nothing for %s", flowTimeout)
 		}
 	}
-	testenv.ExpectFailure(t, 871, err)
 }
 
 // checkHandoverDelays hands the lease over at several phases of the relay's rounds.
@@ -201,7 +225,7 @@ func TestWaitsFollowChangeOfCell(t *testing.T) {
 	c := newWatchedCell(t)
 	var remaining []placement.MemberID
 	for _, acceptor := range c.Acceptors {
-		if !slices.Contains(c.members, acceptor) {
+		if !slices.Contains(c.members[1:], acceptor) {
 			remaining = append(remaining, acceptor.GetID())
 		}
 	}
@@ -212,11 +236,12 @@ func TestWaitsFollowChangeOfCell(t *testing.T) {
 	}
 	c.vm.Submit(func(now clock.Instant) { c.vm.Engine.SetMap(now, next) })
 	c.RunFor(time.Second)
-	for _, member := range c.members {
+	for _, member := range c.members[1:] {
 		member.Stop()
 	}
-	if count := len(registrations.Packets); count != 2 {
-		t.Errorf("%d registrations, expected 2", count)
+	c.Block(from(c.members[0]), isPush)
+	if count := len(registrations.Packets); count < 1 || count > 2 || slices.ContainsFunc(registrations.Packets, to(c.members[0])) {
+		t.Errorf("%d registrations, expected 1 or 2, and none at the member that has the wait", count)
 	}
 	c.requirePush(timing.HedgeDelay)
 }

@@ -3,6 +3,7 @@ package clientengine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
@@ -15,6 +16,8 @@ import (
 const (
 	// maxIdleRoundCount is for how many calls of ProbePaths a port of a responsive member may go without a reply or a probe.
 	maxIdleRoundCount = 20
+	// maxFlowIdleTime bounds that time at a member that may push. Linux's connection tracking forgets an idle UDP flow after 30 s.
+	maxFlowIdleTime = 28 * time.Second
 	// A port is unreachable after minUnansweredRoundCount rounds and timing.MaxRoundTrip. Those rounds have 1, 2 and 3 probes.
 	minUnansweredRoundCount = 3
 	// maxNewProbeCount limits the ports whose first probe one round sends.
@@ -25,7 +28,8 @@ const (
 type portState struct {
 	// idleRoundsLeft counts the rounds until the next probe.
 	idleRoundsLeft, unansweredRoundCount int
-	firstProbeAt                         clock.Instant
+	// answeredRequestAt is the send time of the request that the latest reply has answered.
+	firstProbeAt, answeredRequestAt clock.Instant
 }
 
 // memberPath is the state of each port of a member. A client that only looks volumes up uses the last one.
@@ -37,6 +41,11 @@ func (e *Engine) ProbePaths(now clock.Instant) []wire.PathFailure {
 	var failures []wire.PathFailure
 	previous, newProbeCount := e.paths, 0
 	e.paths = make(map[wire.NodeID]*memberPath, len(previous))
+	e.VisitWaitMembers(func(peer *channel.Peer) {
+		if path := previous[peer.Node]; path != nil && now.Sub(path[transport.ClassLookup].answeredRequestAt)+e.renewInterval > maxFlowIdleTime {
+			path[transport.ClassLookup].idleRoundsLeft = 0
+		}
+	})
 	probeMember := func(peer *channel.Peer, firstClass transport.Class) {
 		if e.paths[peer.Node] != nil {
 			return
@@ -79,8 +88,11 @@ func (p *portState) beginRound(now clock.Instant, isResponsive bool, newProbeCou
 }
 
 // observePortReply takes each reply of an acceptor.
-func (e *Engine) observePortReply(header *wire.Header) {
+func (e *Engine) observePortReply(now clock.Instant, header *wire.Header) {
 	if path := e.paths[wire.GetNodeID(header.Sender)]; path != nil {
-		path[header.Class] = portState{idleRoundsLeft: maxIdleRoundCount}
+		path[header.Class] = portState{idleRoundsLeft: maxIdleRoundCount, answeredRequestAt: header.SentAt}
+	}
+	if header.Class == transport.ClassLookup {
+		e.ObserveLookupPortReply(now, wire.GetNodeID(header.Sender))
 	}
 }

@@ -142,18 +142,18 @@ func (t *peerTable) getCell(id placement.CellID) *cell {
 	return c
 }
 
-// selectWaitMembers returns two preferred members of a cell, in different racks if possible. A new holder
-// proposes to both (R12), and one of them survives the failure of any rack.
+// selectWaitMembers returns members of a cell that intersect each of its majorities. Two are preferred members, in different racks
+// if possible, so one of them gets the first propose (R12) after the failure of any rack. The others are reserves, which rarely push.
 func (t *peerTable) selectWaitMembers(id placement.CellID) []*channel.Peer {
 	c := t.getCell(id)
-	others := slices.Clone(c.members[:bits.OnesCount16(uint16(c.preferred))])
-	slices.SortFunc(others, t.compareMembers)
-	first, others := others[0], others[1:]
-	if len(others) == 0 {
-		return []*channel.Peer{first}
+	memberCount, majority := bits.OnesCount16(uint16(c.quorum.Members)), bits.OnesCount16(uint16(c.preferred))
+	selected := slices.SortedFunc(slices.Values(c.members[:majority]), t.compareMembers)
+	if majority == 1 {
+		return selected
 	}
-	second := slices.IndexFunc(others, func(other *channel.Peer) bool { return t.getLocation(other) != t.getLocation(first) })
-	return []*channel.Peer{first, others[max(0, second)]}
+	second := slices.IndexFunc(selected, func(other *channel.Peer) bool { return t.getLocation(other) != t.getLocation(selected[0]) })
+	reserves := slices.SortedFunc(slices.Values(c.members[majority:memberCount]), t.compareMembers)
+	return append([]*channel.Peer{selected[0], selected[max(1, second)]}, reserves[min(1, len(reserves)):]...)
 }
 
 func (t *peerTable) getLocation(acceptor *channel.Peer) string {

@@ -16,7 +16,7 @@ import (
 // maxWatchesPerStep bounds the watches that one step of a scan handles, to a few milliseconds (P7).
 const maxWatchesPerStep = 2048
 
-// standingWaits keeps every confirmed watch registered at two members of its cell, which push the volume's next
+// standingWaits keeps every confirmed watch registered at enough members of its cell that one of them pushes the volume's next
 // acceptance. A holder that has failed cannot tell its watchers anything.
 type standingWaits struct {
 	watches   *watchTable
@@ -30,13 +30,13 @@ type standingWaits struct {
 	// scans holds the functions that have yet to visit some watch. nextHandle is the progress of the first.
 	scans      []func(clock.Instant, *watchedVolume)
 	nextHandle int
-	// probeUntil is when the latest registration is given up at an unresponsive member. If that has failed, it announces
-	// its next start. If this client is cut off for so long, it confirms its watches again.
+	// probeUntil is when the latest registration is given up at an unresponsive member. That is then in missed until it replies.
 	probeUntil clock.Instant
+	missed     map[*channel.Peer]bool
 }
 
 func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
-	w := &standingWaits{watches: watches, members: map[placement.CellID][]*channel.Peer{}, registerAt: clock.Never}
+	w := &standingWaits{watches: watches, members: map[placement.CellID][]*channel.Peer{}, missed: map[*channel.Peer]bool{}, registerAt: clock.Never}
 	// Clients that start together must not renew together.
 	w.renewAt = now.Add(timing.WaitRenewInterval - time.Duration(watches.config.Seed%uint64(timing.WaitRenewInterval/2)))
 	w.sendQueue = watches.peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, w.encodeRegistration)
@@ -85,6 +85,32 @@ func (w *standingWaits) moveToNewMembers(now clock.Instant, previousMap *placeme
 	})
 }
 
+// ObserveLookupPortReply takes each reply from the lookup port of acceptor, and repeats the registrations that it has missed.
+func (c *Client) ObserveLookupPortReply(now clock.Instant, acceptor wire.NodeID) {
+	w, peer := c.watches.waits, c.peers.acceptors[acceptor]
+	if !w.missed[peer] {
+		return
+	}
+	delete(w.missed, peer)
+	w.beginScan(now, func(now clock.Instant, v *watchedVolume) {
+		if v.holder != nil {
+			w.register(now, v, func(member *channel.Peer) bool { return member == peer })
+		}
+	})
+}
+
+// VisitWaitMembers calls visit, in any order, for each member at which a watch may have a standing wait.
+func (c *Client) VisitWaitMembers(visit func(*channel.Peer)) {
+	if c.watches.watchCount == 0 {
+		return
+	}
+	for _, members := range c.watches.waits.members {
+		for _, member := range members {
+			visit(member)
+		}
+	}
+}
+
 // beginScan calls visit for each watched volume, in steps.
 func (w *standingWaits) beginScan(now clock.Instant, visit func(clock.Instant, *watchedVolume)) {
 	if w.scans = append(w.scans, visit); len(w.scans) == 1 {
@@ -108,6 +134,7 @@ func (w *standingWaits) continueScan(now clock.Instant) {
 // No query has its handle: an acceptor without standing waits answers it as an ordinary locate.
 func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	if !peer.IsResponsive() && now >= w.probeUntil {
+		w.missed[peer] = true
 		return
 	}
 	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[w.watches.config.Map.FindCell(v.ref)], peer) {

@@ -74,6 +74,8 @@ type wait struct {
 	expiresAt clock.Instant
 	// isDue is set from a change until its push is queued.
 	isDue bool
+	// isStanding tells that the latest request was a registration, so the client waits at a member of every majority.
+	isStanding bool
 }
 
 type waitingClient struct {
@@ -120,7 +122,7 @@ func (t *waitTable) findOrAddClient(from netip.AddrPort, header *wire.Header) *w
 }
 
 // add makes client wait for key until at least expiresAt. In a full volume, it replaces the wait that expires first.
-func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant) *awaitedVolume {
+func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant, isStanding bool) *awaitedVolume {
 	v := t.volumes.Find(*key)
 	if v == nil {
 		v = &awaitedVolume{key: *key}
@@ -128,13 +130,14 @@ func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expires
 	}
 	if index := v.findWait(client.peer); index >= 0 {
 		v.waits[index].expiresAt = max(v.waits[index].expiresAt, expiresAt)
+		v.waits[index].isStanding = isStanding
 		return v
 	}
 	if len(v.waits) == maxWaitsPerVolume {
 		first := slices.MinFunc(v.waits, func(a, b wait) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
 		t.removeWaits(v, func(w wait) bool { return w == first })
 	}
-	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt})
+	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt, isStanding: isStanding})
 	client.waitCount++
 	t.waitCount++
 	return v
@@ -142,15 +145,16 @@ func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expires
 
 // addStanding adds a standing wait, and pushes the current acceptance if isOutdated.
 func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *placement.VolumeKey, isOutdated bool) {
-	v := t.add(client, key, now.Add(standingWaitLifetime))
+	v := t.add(client, key, now.Add(standingWaitLifetime), true)
 	if isOutdated {
 		v.changedAt = now
 		t.sendQueue.Mark(client.peer, v.handle)
 	}
 }
 
-// observeChange takes a new acceptance of key, or the release of the ballot with releasedCounter.
-func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, releasedCounter uint64) {
+// observeChange takes a new acceptance of key, or the release of the ballot with releasedCounter. A standing wait
+// needs no push for a renewal, because another of its members has accepted the propose.
+func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, releasedCounter uint64, isRenewal bool) {
 	if t.waitCount == 0 {
 		return
 	}
@@ -159,7 +163,9 @@ func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, r
 		v.releasedCounter = releasedCounter
 		t.changed = append(t.changed, v)
 		for index := range v.waits {
-			v.waits[index].isDue = now < v.waits[index].expiresAt
+			if w := &v.waits[index]; !isRenewal || !w.isStanding {
+				w.isDue = now < w.expiresAt
+			}
 		}
 	}
 }
