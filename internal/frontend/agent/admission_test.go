@@ -96,7 +96,7 @@ func TestLastingOverloadPostponesSessionTimeoutOnce(t *testing.T) {
 	for _, delay := range []time.Duration{2 * maxSessionSweepDelay, 10 * maxSessionSweepDelay} {
 		f := newMonitoredFixture()
 		lease := f.addLease(1)
-		s, _, _ := f.beginHeartbeat(1)
+		s, _, _ := f.beginHeartbeat(1, &peer{})
 		f.endHeartbeat(s, f.readRawTime())
 		var elapsed time.Duration
 		for ; !lease.hasEnded && elapsed < maxKeepAliveTimeout; elapsed += maxSessionSweepDelay {
@@ -106,6 +106,29 @@ func TestLastingOverloadPostponesSessionTimeoutOnce(t *testing.T) {
 		}
 		if expected := f.sessionTimeout.getGracePeriod() + heartbeatStepCount*delay; elapsed < expected || elapsed > expected+2*maxSessionSweepDelay {
 			t.Errorf("the session has ended after %s with run queue delays of %s, expected %s", elapsed, delay, expected)
+		}
+	}
+}
+
+// Bug 1060.
+func TestCallsPostponeOnlySessionOfSameConnectionByBoundedTime(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for callsPerStep, expectedFactor := range map[int64]time.Duration{0: 1, 1: 1, 100: 2} {
+		f, sender := newMonitoredFixture(), &peer{}
+		lease, other := f.addLease(1), f.addLease(2)
+		sender.callCount.Store(1_000_000)
+		s, _, _ := f.beginHeartbeat(1, sender)
+		f.endHeartbeat(s, f.readRawTime())
+		var elapsed time.Duration
+		for ; !lease.hasEnded && elapsed < maxKeepAliveTimeout; elapsed += step {
+			if elapsed > failoverTimeout && !other.hasEnded {
+				t.Fatalf("the session of another connection has outlasted %s", elapsed)
+			}
+			sender.callCount.Add(callsPerStep)
+			f.runFor(step)
+		}
+		if expected := expectedFactor * f.sessionTimeout.getGracePeriod(); elapsed < expected || elapsed > expected+3*step {
+			t.Errorf("the session has ended after %s with %d calls per %s, expected %s", elapsed, callsPerStep, step, expected)
 		}
 	}
 }

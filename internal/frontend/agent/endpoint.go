@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,8 @@ type peer struct {
 	socket     net.Conn
 	connection *connection
 	usage      *connectionUsage
+	// callCount counts the calls that have begun, except Heartbeat.
+	callCount atomic.Int64
 }
 
 // peerKey is the context key of a request's *peer.
@@ -115,6 +118,7 @@ func (e *endpoint) ServeHTTP(response http.ResponseWriter, request *http.Request
 		queue = e.leaseCalls
 	}
 	if procedure != voleasev1.AgentServiceHeartbeatProcedure {
+		sender.callCount.Add(1)
 		request = request.WithContext(request.Context()) // A handler must not change the server's request.
 		request.Body = &admittedBody{ReadCloser: request.Body, table: e.table, queue: queue}
 	}

@@ -41,7 +41,7 @@ func (a *Agent) Heartbeat(ctx context.Context, request *voleasev1.HeartbeatReque
 	if request.SessionId == 0 {
 		return nil, newArgumentError("session_id is 0, expected a random number")
 	}
-	s, delay, err := a.table.beginHeartbeat(request.SessionId)
+	s, delay, err := a.table.beginHeartbeat(request.SessionId, getPeer(ctx))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
@@ -81,7 +81,7 @@ func (t *table) openSession(id uint64) (*session, error) {
 }
 
 // beginHeartbeat returns a delay that leaves the client time for another request before its deadline.
-func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
+func (t *table) beginHeartbeat(id uint64, sender *peer) (*session, time.Duration, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s, err := t.openSession(id)
@@ -89,6 +89,7 @@ func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
 		return nil, 0, err
 	}
 	s.runningCallCount++
+	s.sender = sender
 	return s, min(t.sessionTimeout.getInterval(), max(minKeepAliveDelay, s.deadline.Sub(t.liveness.Now())/3)), nil
 }
 
@@ -96,12 +97,20 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
-	s.answeredAt = now
+	s.answeredAt, s.answeredCallCount = now, s.sender.callCount.Load()
 	timeLeft := s.extendDeadline(gracePeriod, gracePeriod/2)
 	response := &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
 	s.notifyEndedEpochs()
 	s.runningCallCount-- // Both calls unlock the mutex, and s must not time out then.
 	return response
+}
+
+// estimateClientQueueDelay returns how long the next Heartbeat can have waited in its client, behind the calls that its connection has delivered instead.
+func (s *session) estimateClientQueueDelay() time.Duration {
+	if s.sender == nil {
+		return 0
+	}
+	return time.Duration(s.sender.callCount.Load()-s.answeredCallCount) * queueDelayPerCall
 }
 
 // sweepSessions ends the sessions that have timed out. It returns those that need releaseSession, and the time until the next sweep is due.
@@ -123,7 +132,7 @@ func (t *table) sweepSessions() (ended []*session, delay time.Duration) {
 		if agentDelay > maxSessionSweepDelay {
 			s.postponedUntil = max(s.postponedUntil, min(now, startedAt+heartbeatStepCount*agentDelay)+gracePeriod)
 		}
-		dueAt := min(max(startedAt+gracePeriod, s.postponedUntil), s.answeredAt+maxKeepAliveTimeout)
+		dueAt := min(max(startedAt+gracePeriod+min(s.estimateClientQueueDelay(), gracePeriod), s.postponedUntil), s.answeredAt+maxKeepAliveTimeout)
 		switch {
 		case s.runningCallCount > 0:
 		case dueAt > now:

@@ -65,6 +65,8 @@ const (
 	maxSessionSweepDelay = 20 * time.Millisecond
 	// heartbeatStepCount is the number of times that a Heartbeat response and the next request can wait for the scheduler.
 	heartbeatStepCount = 6
+	// queueDelayPerCall is the time for which a call can hold up the next on a saturated connection.
+	queueDelayPerCall = 250 * time.Microsecond
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
 	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.

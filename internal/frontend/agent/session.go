@@ -38,9 +38,12 @@ type session struct {
 	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
 	answeredAt rawTime
 	// postponedUntil is the time before which delays of the agent can explain a missing Heartbeat.
-	postponedUntil   rawTime
-	runningCallCount int
-	isTimedOut       bool
+	postponedUntil rawTime
+	// sender is the connection of the latest Heartbeat, and nil before the first. It had answeredCallCount calls at answeredAt.
+	sender            *peer
+	answeredCallCount int64
+	runningCallCount  int
+	isTimedOut        bool
 }
 
 // promise is the latest deadline that a lease was given in an epoch.

@@ -102,7 +102,7 @@ func (f *monitoredFixture) addLease(sessionID uint64) *monitoredLease {
 }
 
 func (f *monitoredFixture) sendHeartbeat(sessionID uint64) storedDeadline {
-	s, _, _ := f.beginHeartbeat(sessionID)
+	s, _, _ := f.beginHeartbeat(sessionID, &peer{})
 	response := f.endHeartbeat(s, f.readRawTime())
 	return newStoredDeadline(response.Epoch, f.Now(), response.ValidForMs)
 }
@@ -331,9 +331,9 @@ func TestSessionCountIsLimited(t *testing.T) {
 	for id := range uint64(maxSessionCount) {
 		f.sendHeartbeat(id + 1)
 	}
-	_, _, heartbeatError := f.beginHeartbeat(maxSessionCount + 1)
+	_, _, heartbeatError := f.beginHeartbeat(maxSessionCount+1, &peer{})
 	_, acquireError := f.addClaims([]acquisition{{sessionID: maxSessionCount + 1}}, f.describeCaller())
-	if _, _, err := f.beginHeartbeat(1); err != nil || heartbeatError == nil || acquireError == nil {
+	if _, _, err := f.beginHeartbeat(1, &peer{}); err != nil || heartbeatError == nil || acquireError == nil {
 		t.Errorf("an open session got the error %v, and a new one %v and %v", err, heartbeatError, acquireError)
 	}
 }
