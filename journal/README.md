@@ -162,8 +162,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [907](bugs/open/bug-907-failed-write-to-hole.md), [998](bugs/open/bug-998-primary-with-outdated-placement.md),
   [999](bugs/open/bug-999-outdated-checksum-without-tag.md)
-- **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
-  [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
   [928](bugs/open/bug-928-new-holder-shows-as-awaiting-copy.md),
   [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md)
@@ -443,7 +441,10 @@ the history of expirations.
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md)
-- **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
+- **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
+  [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
+- **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
+  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),

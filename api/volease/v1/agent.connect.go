@@ -80,8 +80,9 @@ type AgentServiceClient interface {
 	// of its session. The agent delays the response until the next call is due, so repeat it at
 	// once. If the calls stop, the agent ends the session's leases and standbys: after its
 	// --failover-timeout, or after 10 s without that flag. The next call must follow a response
-	// within four fifths of that timeout, which begins again, for up to 10 s in all, if the agent
-	// has stalled, is overloaded or has lost its monitor.
+	// within four fifths of that timeout. Up to 10 s in all, that begins again if the agent loses
+	// its monitor, and grows by six times the agent's longest delay. A flood of other calls on the
+	// same connection at most doubles it.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.
@@ -369,8 +370,9 @@ type AgentServiceHandler interface {
 	// of its session. The agent delays the response until the next call is due, so repeat it at
 	// once. If the calls stop, the agent ends the session's leases and standbys: after its
 	// --failover-timeout, or after 10 s without that flag. The next call must follow a response
-	// within four fifths of that timeout, which begins again, for up to 10 s in all, if the agent
-	// has stalled, is overloaded or has lost its monitor.
+	// within four fifths of that timeout. Up to 10 s in all, that begins again if the agent loses
+	// its monitor, and grows by six times the agent's longest delay. A flood of other calls on the
+	// same connection at most doubles it.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.

@@ -34,8 +34,8 @@ func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
 	for index := range uint64(maxWaitingClients) {
 		var key placement.VolumeKey
 		binary.LittleEndian.PutUint64(key[:], index)
-		table.add(findOrAddNumberedClient(table, index), &key, 2)
-		table.observeChange(1, &key, 0)
+		table.add(findOrAddNumberedClient(table, index), &key, 2, false)
+		table.observeChange(1, &key, 0, false)
 	}
 	if findOrAddNumberedClient(table, maxWaitingClients) != nil {
 		t.Errorf("the table took a client beyond the limit of %d", maxWaitingClients)
@@ -55,7 +55,7 @@ func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
 func TestFullWaitTableRefusesKnownClient(t *testing.T) {
 	table := newTestWaitTable()
 	table.waitCount = maxWaits - 1
-	table.add(findOrAddNumberedClient(table, 0), &placement.VolumeKey{}, 1)
+	table.add(findOrAddNumberedClient(table, 0), &placement.VolumeKey{}, 1, false)
 	if findOrAddNumberedClient(table, 0) != nil {
 		t.Errorf("the table has room for a wait beyond the limit of %d", maxWaits)
 	}
@@ -99,7 +99,7 @@ func TestFullVolumeReplacesWaitThatExpiresFirst(t *testing.T) {
 	table := newTestWaitTable()
 	var v *awaitedVolume
 	for index := range uint64(2 * maxWaitsPerVolume) {
-		v = table.add(findOrAddNumberedClient(table, index), &placement.VolumeKey{}, clock.Instant(index))
+		v = table.add(findOrAddNumberedClient(table, index), &placement.VolumeKey{}, clock.Instant(index), false)
 	}
 	if len(v.waits) != maxWaitsPerVolume || len(table.clients) != maxWaitsPerVolume || v.waits[0].expiresAt != maxWaitsPerVolume {
 		t.Errorf("%d waits of %d clients, of which the first expires at %d; expected %d each", len(v.waits), len(table.clients), v.waits[0].expiresAt, maxWaitsPerVolume)

@@ -1,0 +1,11 @@
+# Bug 746: a watch is late if both members at which it waits are down
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** With two of five members down, 9 to 17 of 1,000 reports of a new holder took over 1 s, and up to 4.2 s. Without a fault, two reports can be 4.5 s apart, and not 3 s.
+- **Cause:** `selectWaitMembers` selects two members, and the client does not learn of their failure. The gap is `computeOverdueDelay`, which follows each direct confirmation.
+- **Fix:** A watch also waits at a reserve, so that its three members intersect every majority. A member pushes no renewal to a standing wait, because another has accepted
+  the propose. A reserve thus stays silent in a takeover's burst (R12). The gap of 4.5 s between two reports without a change is `computeOverdueDelay`, and is unchanged.
+- **Tried:** The same with pushes for renewals cost half as many pushes again, and `scenarios/slow-links.yaml` then had one late handover with its seed. The standby sent its propose to
+  the third member 1 s late, after its link had recovered ([bug 57](../open/bug-57-narrow-links.md)). That does not occur with this fix, and the blocking rule was not identified.
+- **Tests:** `TestWatchIsPromptWithAnyTwoMembersDown` and `TestRenewalIsNotPushedToStandingWait`.
+- **Cost:** Half as many waits and registrations again. The simulated `rack-with-watches` has 1.7% more datagrams. An acceptor of `d0ca6e42` also pushes renewals.
