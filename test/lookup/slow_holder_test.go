@@ -1,14 +1,13 @@
 package lookup
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 // addWatchedServer returns a server that holds the volume with index, which the VM watches.
@@ -112,14 +111,34 @@ func TestOnlyFrequentShortStallsProlongYielding(t *testing.T) {
 		for index := range holders {
 			c.b.Watch(testbed.MakeVolume(2 + index))
 		}
-		var err error
 		if c.RunFor(timing.MinLossTimeout / 2); (len(questions.Packets) < len(holders)) != isYieldExpected {
-			err = fmt.Errorf("with a stall every %s, b has asked %d of %d holders at once", period, len(questions.Packets), len(holders))
+			t.Errorf("with a stall every %s, b has asked %d of %d holders at once", period, len(questions.Packets), len(holders))
 		}
-		if !isYieldExpected {
-			testenv.ExpectFailure(t, 952, err)
-		} else if err != nil {
-			t.Error(err)
+	}
+}
+
+// These questions are what keeps a starved server saturated (bug 720).
+func TestRareStallsDelayQuestionsToKnownHolders(t *testing.T) {
+	const step = timing.MinLossTimeout / 2
+	c := newRelayedCell(t)
+	for index := range 8 {
+		c.addWatchedServer(2 + index)
+		c.b.Watch(testbed.MakeVolume(2 + index))
+	}
+	c.RunFor(4 * renewInterval)
+	c.Block(to(c.b), withKind(wire.KindReport))
+	questions := c.Capture(from(c.b), withKind(wire.KindConfirm))
+	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxBurstStall+timing.MaxTimelyStall, true)
+	for index := range 3 * renewInterval / step {
+		if index%(time.Second/step) == 0 {
+			c.b.Submit(func(now clock.Instant) { c.b.Engine.ObserveStall(now, 2*timing.MaxTimelyStall, true) })
 		}
+		earlierCount := len(questions.Packets)
+		if c.RunFor(step); len(questions.Packets) > earlierCount+1 {
+			t.Fatalf("b has asked %d holders at once, expected at most 1", len(questions.Packets)-earlierCount)
+		}
+	}
+	if len(questions.Packets) == 0 {
+		t.Error("b has asked no holder, expected some")
 	}
 }

@@ -44,6 +44,8 @@ type resolver struct {
 	acceptorRepliedAt clock.Instant
 	// announcedVersion is that of the newest map that an acceptor has.
 	announcedVersion uint64
+	// isYieldPartial tells that a search for a new holder uses the queues of the calls, which do not yield.
+	isYieldPartial bool
 	// confirmFlags go into every KindConfirm.
 	confirmFlags wire.Flags
 }

@@ -160,7 +160,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	shouldMerge := !r.liveness.IsEnabled() && r.admitMerge(now, g)
 	// R7: the records of attempts limit each renewal to a first grant. That is better than a move in a congested
 	// network, where every term would need requests of its own before its deadline (P7).
-	shouldLeaveAttempts := g.hasAttemptRecord() && !r.table.config.Channel.IsCongested(now)
+	shouldLeaveAttempts := g.hasAttemptRecord() && !r.table.config.Channel.IsCongested(now) && !g.dependsOnPendingRound(now)
 	if !shouldMerge && !shouldLeaveAttempts && !g.hasUnreleasedRecord {
 		return
 	}
@@ -171,6 +171,11 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 			r.moveTerm(now, b, g.cell, g.round.isFullyExtended)
 		}
 	}
+}
+
+// dependsOnPendingRound reports whether the answers to the last round are outstanding, and too few round trips are left for a move, which discards them.
+func (g *Group) dependsOnPendingRound(now clock.Instant) bool {
+	return g.earliestDeadline <= g.round.startDeadline && g.earliestDeadline.Sub(now) < 3*g.cell.ComputeRoundTrip()
 }
 
 // mayMerge reports whether a move is likely to be acknowledged soon. A lapse ends the terms whose requests have not arrived (F7).
