@@ -137,7 +137,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [58](bugs/open/bug-58-full-fleet-overload.md), [125](bugs/open/bug-125-full-agent-restart-is-late.md)
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
-- **A rule for overload outlasts it:** [952](bugs/open/bug-952-rare-stalls-prolong-yielding.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -442,7 +441,8 @@ the history of expirations.
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
-  [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
+  [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
+- **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),

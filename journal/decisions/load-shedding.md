@@ -47,7 +47,7 @@ questions than a healthy one, because a missed round makes all its watchers ask 
 
 ## Which short stalls prolong an overload
 
-Rare short stalls should end it ([bug 952](../bugs/open/bug-952-rare-stalls-prolong-yielding.md)). Each pair of figures is one run of the probe of bug 720, on a shared machine.
+Rare short stalls should end it ([bug 952](../bugs/fixed/bug-952-rare-stalls-prolong-yielding.md)). Each pair of figures is one run of the probe of bug 720, on a shared machine.
 
 | A stall of 50 ms prolongs it | Starved servers: leases lost, unknown lookups (%) | Longest delay of a watch in bug 952 (s) |
 | --- | --- | --- |
@@ -58,4 +58,5 @@ Rare short stalls should end it ([bug 952](../bugs/open/bug-952-rare-stalls-prol
 In the failed run, other work left the unlimited CPUs only 5 to 12% idle; the other runs had 20% or more. Its seed passed when it was repeated.
 
 The first and the last rule then ran at the same time with four seeds, on CPUs that they swapped, each beside four busy loops on its unlimited CPUs. The first had 0, 0.6; 0, 0.6; 0, 0.6 and 0, 0.8.
-The last had **176**, 2.4; 0, 0.6; **1,636**, 1.0 and 0, **17.9**. A lost lease is worse than a late watch, so the first stays.
+The last had **176**, 2.4; 0, 0.6; **1,636**, 1.0 and 0, **17.9**. A lost lease is worse than a late watch, so the first stays for the questions to known holders,
+which are all that these servers ask. The last applies to the search for a new holder.
