@@ -43,7 +43,7 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 			replace("engine/acceptor/promiser", "v.lastTerm = ballot", "")),
 		detectByTrace("S3 last holder after an outage", "TestLastHolderYieldsToStandbyAfterMajorityRestart", "wrong order",
 			disable("engine/proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
-		detectByTrace("S3 earlier holder", "TestEarlierHolderKeepsItsRankAfterAnotherTerm", "wrong order",
+		detectByTrace("S3 earlier holder", "TestEarlierHolderWithoutClaimKeepsItsRank", "wrong order",
 			force("engine/proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
 		detectByTrace("S3 silent session", "TestReleaseSkipsStandbyThatIsSilentForAnotherVolume", timeout,
 			disable("engine/acceptor/vacancy", "!isLive")),
@@ -80,8 +80,22 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 				"c.questions = append(c.questions, question); c.handleConfirmation(question.standby, c.firstID+uint32(len(c.questions))-1)")),
 		detectByTrace("S8 standby reaches a majority", "TestStandbyWithoutMajorityDoesNotConfirm", "Transfer",
 			disable("engine/proposer/confirmations", "!pinged.Quorum.HasMajority(c.findVotingMembers(pinged, asked))")),
+	})
+}
+
+func TestRemovingTryRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("S8 try does not register", "TestTryIsAnsweredAtOnceWithoutRegistering", timeout,
 			disable("engine/acceptor/engine", "request.Flags.Has(wire.FlagTry)")),
+		detectByTrace("S8 try registers", "TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart", "no try",
+			replace("engine/proposer/answers", "p.registerTry(now, v)", "")),
+		detectByTrace("S8 try fails at a new term", "TestTryFailsAtOnceBeforeFirstRenewal", timeout,
+			force("engine/acceptor/prepare", "tombstone.IsWithdrawal")),
+		detectByTrace("S8 registered try withdraws", "TestRegisteredTryConfirmsNoTransferAndWithdraws", "waiters",
+			disable("engine/proposer/transitions", "v.claim.isRegistered")),
+		detectByTrace("S8 try is no standby", "TestRegisteredTryConfirmsNoTransferAndWithdraws", "Transfer",
+			force("engine/proposer/claim", "!c.Try")),
 	})
 }
 
@@ -141,7 +155,15 @@ func TestRemovingLastHolderRuleFailsTrace(t *testing.T) {
 		detectByTrace("S3 token of the last term", "TestLastHolderYieldsAtMemberThatMissedItsTerm", "wrong order",
 			replace("engine/proposer/requests", "v.endedTerm.token", "1")),
 		detectByTrace("S3 last term in a try", "TestTryOfLastHolderYieldsAfterMajorityRestart", "wrong order",
-			disable("engine/acceptor/prepare", "len(e.waiters.list(c.slot)) > 0")),
+			disable("engine/acceptor/prepare", "e.promiser.hasPrecedingWaiter(now, c, e.sender)")),
+		detectByTrace("S3 successor is reported", "TestReleaserKeepsItsRankIfMemberMissedRelease", "wrong order",
+			replace("engine/proposer/answers", "p.observeSuccessor(a)", "")),
+		detectByTrace("S3 repeated release names no term", "TestReleaserKeepsItsRankIfMemberMissedRelease", "wrong order",
+			replace("engine/proposer/ended_terms", "release.flags, release.target = 0, 0", "")),
+		detectByTrace("S3 releaser keeps its token", "TestReleaserYieldsIfCellRestartsDuringHandover", "wrong order",
+			force("engine/proposer/ended_terms", "v.claim == nil")),
+		detectByTrace("S3 successor before the prepare", "TestReleaserKeepsItsRankIfItsPrepareFollowsHandover", "wrong order",
+			disable("engine/acceptor/prepare", "c.Accepted.Counter > request.Value")),
 		detectByTrace("S4 last holder after a restart wait", "TestLastHolderYieldsToSlowStandbyAfterRestartWait", "wrong order",
 			disable("engine/acceptor/promiser", "candidate.tier == tierLastHolder")),
 		detectByTrace("S5 turn after a restart wait", "TestStandbyKeepsAttemptWhileRestartedMembersAreSlow", "wrong order",
