@@ -323,3 +323,42 @@ func TestSilentHoldersDoNotDelayPushedSuccessor(t *testing.T) {
 	})
 	c.waitForAllAnswers(watches, "b", timing.HedgeDelay)
 }
+
+// Bug 1062. The member's start is not announced to the watcher.
+func TestRepeatedConfirmationsRegisterOnlyAtRestartedMember(t *testing.T) {
+	const volumeCount = 20
+	c := newCell(t)
+	var claims []*testbed.Claim
+	for index := range volumeCount {
+		claims = append(claims, c.a.Hold(testbed.MakeVolume(index)))
+	}
+	vm := c.AddReader("vm")
+	watchAll(vm, claims)
+	c.RunFor(leaseDuration)
+	c.Block(to(vm), withKind(wire.KindReport, wire.KindInvalidations))
+	registrations := c.Capture(isRegistration)
+	countVolumes := func(member *testbed.Acceptor) int {
+		keys := map[placement.VolumeKey]bool{}
+		for _, packet := range registrations.Packets {
+			if _, entries := packet.Decode(); to(member)(packet) {
+				for _, entry := range entries {
+					keys[entry.Key] = true
+				}
+			}
+		}
+		return len(keys)
+	}
+	c.RunFor(3 * renewInterval)
+	index := slices.IndexFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return countVolumes(member) > 0 })
+	if index < 0 {
+		t.Fatal("no member has had a registration, expected one per interval")
+	}
+	member := c.Acceptors[index]
+	if count := countVolumes(member); count > 3 {
+		t.Errorf("%d volumes were registered again, expected at most 3", count)
+	}
+	member.Restart()
+	if c.RunFor(3 * renewInterval); countVolumes(member) < volumeCount {
+		t.Errorf("%d volumes were registered after a restart, expected %d", countVolumes(member), volumeCount)
+	}
+}

@@ -81,7 +81,11 @@ func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) 
 	for entry := &message.Entry; message.Next(); {
 		switch entry.Kind {
 		case wire.KindLocated, wire.KindNoRecord:
-			c.resolver.handleLocateReply(now, acceptor, entry)
+			if entry.Handle == registrationHandle {
+				c.watches.waits.observeIncarnation(now, message.SentAt, acceptor, entry.Counter)
+			} else {
+				c.resolver.handleLocateReply(now, acceptor, entry)
+			}
 		case wire.KindSchedule:
 			c.link.handleSchedule(now, message)
 		case wire.KindInvalidations:

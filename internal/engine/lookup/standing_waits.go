@@ -16,6 +16,22 @@ import (
 // maxWatchesPerStep bounds the watches that one step of a scan handles, to a few milliseconds (P7).
 const maxWatchesPerStep = 2048
 
+// registrationHandle belongs to no query. A member answers a datagram of registrations with one KindNoRecord that has it.
+const registrationHandle = math.MaxUint32
+
+// pendingRegistration is a volume that has been confirmed or is to be renewed.
+type pendingRegistration struct {
+	handle uint32
+	// isRepeated tells that its members have the wait, unless they have restarted.
+	isRepeated bool
+}
+
+// memberIncarnation is what a member has answered to the registration that left at askedAt.
+type memberIncarnation struct {
+	value   uint64
+	askedAt clock.Instant
+}
+
 // standingWaits keeps every confirmed watch registered at enough members of its cell that one of them pushes the volume's next
 // acceptance. A holder that has failed cannot tell its watchers anything.
 type standingWaits struct {
@@ -23,8 +39,10 @@ type standingWaits struct {
 	sendQueue *channel.SendQueue
 	// members has the result of peerTable.selectWaitMembers for each cell in use.
 	members map[placement.CellID][]*channel.Peer
-	// pending holds the handles of the volumes that are registered at registerAt.
-	pending    []uint32
+	// incarnations has no entry for a member that has not told its own.
+	incarnations map[*channel.Peer]memberIncarnation
+	// pending holds the volumes that are registered at registerAt.
+	pending    []pendingRegistration
 	registerAt clock.Instant
 	renewAt    clock.Instant
 	// scans holds the functions that have yet to visit some watch. nextHandle is the progress of the first.
@@ -37,6 +55,7 @@ type standingWaits struct {
 
 func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
 	w := &standingWaits{watches: watches, members: map[placement.CellID][]*channel.Peer{}, missed: map[*channel.Peer]bool{}, registerAt: clock.Never}
+	w.incarnations = map[*channel.Peer]memberIncarnation{}
 	// Clients that start together must not renew together.
 	w.renewAt = now.Add(timing.WaitRenewInterval - time.Duration(watches.config.Seed%uint64(timing.WaitRenewInterval/2)))
 	w.sendQueue = watches.peers.channel.AddSendQueue(channel.PriorityLowest, transport.ClassLookup, w.encodeRegistration)
@@ -46,8 +65,8 @@ func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
 // add must follow each direct confirmation of v. Only from then on does the relay's log have all restarts of members.
 // The registration follows within a renewal interval, outside the burst that has caused the confirmation. Until then
 // v has its earlier waits, or that of its first query.
-func (w *standingWaits) add(now clock.Instant, v *watchedVolume) {
-	w.pending = append(w.pending, v.handle)
+func (w *standingWaits) add(now clock.Instant, v *watchedVolume, isRepeated bool) {
+	w.pending = append(w.pending, pendingRegistration{v.handle, isRepeated})
 	w.registerAt = min(w.registerAt, now.Add(w.watches.peers.getRenewInterval()))
 }
 
@@ -70,7 +89,41 @@ func (w *standingWaits) register(now clock.Instant, v *watchedVolume, isSelected
 	}
 }
 
-func selectAll(*channel.Peer) bool { return true }
+// registerPending sends a member only one of the repeated registrations, whose answer shows a restart. After a missed
+// report all watches are confirmed again, and their registrations would keep slow acceptors too busy for the next.
+func (w *standingWaits) registerPending(now clock.Instant, registrations []pendingRegistration) {
+	isAsked := map[*channel.Peer]bool{}
+	for _, registration := range registrations {
+		if v := w.watches.volumes.FindByHandle(registration.handle); v != nil && v.holder != nil {
+			w.register(now, v, func(member *channel.Peer) bool {
+				_, isKnown := w.incarnations[member]
+				isNeeded := !registration.isRepeated || !isKnown || !isAsked[member]
+				isAsked[member] = true
+				return isNeeded
+			})
+		}
+	}
+}
+
+// observeIncarnation takes the answer of member to the registration that left at askedAt.
+func (w *standingWaits) observeIncarnation(now, askedAt clock.Instant, member *channel.Peer, incarnation uint64) {
+	previous, isKnown := w.incarnations[member]
+	if askedAt < previous.askedAt {
+		return
+	}
+	w.incarnations[member] = memberIncarnation{incarnation, askedAt}
+	if isKnown && incarnation != previous.value {
+		w.registerAll(now, member)
+	}
+}
+
+func (w *standingWaits) registerAll(now clock.Instant, peer *channel.Peer) {
+	w.beginScan(now, func(now clock.Instant, v *watchedVolume) {
+		if v.holder != nil {
+			w.register(now, v, func(member *channel.Peer) bool { return member == peer })
+		}
+	})
+}
 
 // moveToNewMembers must follow a change of the map from previousMap.
 func (w *standingWaits) moveToNewMembers(now clock.Instant, previousMap *placement.Map) {
@@ -88,15 +141,10 @@ func (w *standingWaits) moveToNewMembers(now clock.Instant, previousMap *placeme
 // ObserveLookupPortReply takes each reply from the lookup port of acceptor, and repeats the registrations that it has missed.
 func (c *Client) ObserveLookupPortReply(now clock.Instant, acceptor wire.NodeID) {
 	w, peer := c.watches.waits, c.peers.acceptors[acceptor]
-	if !w.missed[peer] {
-		return
+	if w.missed[peer] {
+		delete(w.missed, peer)
+		w.registerAll(now, peer)
 	}
-	delete(w.missed, peer)
-	w.beginScan(now, func(now clock.Instant, v *watchedVolume) {
-		if v.holder != nil {
-			w.register(now, v, func(member *channel.Peer) bool { return member == peer })
-		}
-	})
 }
 
 // VisitWaitMembers calls visit, in any order, for each member at which a watch may have a standing wait.
@@ -131,14 +179,13 @@ func (w *standingWaits) continueScan(now clock.Instant) {
 }
 
 // encodeRegistration states the known token, so that the member pushes at once if the holder has already changed.
-// No query has its handle: an acceptor without standing waits answers it as an ordinary locate.
 func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	if !peer.IsResponsive() && now >= w.probeUntil {
 		w.missed[peer] = true
 		return
 	}
 	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[w.watches.config.Map.FindCell(v.ref)], peer) {
-		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: math.MaxUint32, Counter: v.token})
+		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: registrationHandle, Counter: v.token})
 	}
 }
 
@@ -146,17 +193,13 @@ func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer
 func (w *standingWaits) advance(now clock.Instant) clock.Instant {
 	if now >= w.renewAt {
 		w.renewAt = now.Add(timing.WaitRenewInterval)
-		w.beginScan(now, w.add)
+		w.beginScan(now, func(now clock.Instant, v *watchedVolume) { w.add(now, v, false) })
 	} else if len(w.scans) > 0 {
 		w.continueScan(now)
 	}
 	if now >= w.registerAt {
 		count := min(len(w.pending), maxWatchesPerStep)
-		for _, handle := range w.pending[:count] {
-			if v := w.watches.volumes.FindByHandle(handle); v != nil {
-				w.register(now, v, selectAll)
-			}
-		}
+		w.registerPending(now, w.pending[:count])
 		if w.pending = w.pending[count:]; len(w.pending) == 0 {
 			w.pending, w.registerAt = nil, clock.Never
 		}

@@ -226,10 +226,10 @@ func (t *watchTable) handleHeld(now clock.Instant, v *watchedVolume, holder *rem
 		return false
 	}
 	v.unsubscribe()
+	t.waits.add(now, v, v.holder != nil && v.token == answer.Token)
 	v.holder = holder
 	v.token = answer.Token
 	v.OnAnswer(now, answer)
-	t.waits.add(now, v)
 	if reply.Flags.Has(wire.FlagWatch) {
 		t.subscriptions.addTerm(now, v, reply.Relay, answer.AskedAt)
 	}

@@ -46,7 +46,7 @@ var lookupLayouts = map[Kind]layout{
 const (
 	FlagWait         Flags = 1 // KindLocate: push the next acceptances. Its replies: it will
 	FlagWaitIfVacant Flags = 2 // KindLocate: the same, from the second release
-	FlagStanding     Flags = 4 // KindLocate: start or renew a standing wait. Counter is the known token, and there is no answer
+	FlagStanding     Flags = 4 // KindLocate: start or renew a standing wait. Counter is the known token, and one KindNoRecord per datagram has the incarnation in its own
 	FlagSuccessor    Flags = 8 // KindLocate: also name the first standby. KindLocated: it names that, and precedes the answer
 	FlagStarting     Flags = 2 // KindLocated, KindNoRecord: the acceptor has accepted nothing since its start
 	FlagDeleted      Flags = 4 // KindNoRecord: the acceptor has accepted nothing for the volume since its deletion

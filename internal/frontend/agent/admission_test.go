@@ -113,7 +113,8 @@ func TestLastingOverloadPostponesSessionTimeoutOnce(t *testing.T) {
 // Bug 1060.
 func TestCallsPostponeOnlySessionOfSameConnectionByBoundedTime(t *testing.T) {
 	const step = 10 * time.Millisecond
-	for callsPerStep, expectedFactor := range map[int64]time.Duration{0: 1, 1: 1, 100: 2} {
+	gracePeriod := sessionTimeout(failoverTimeout).getGracePeriod()
+	for callsPerStep, expected := range map[int64]time.Duration{0: gracePeriod, 1: gracePeriod, 100: 2 * gracePeriod} {
 		f, sender := newMonitoredFixture(), &peer{}
 		lease, other := f.addLease(1), f.addLease(2)
 		sender.callCount.Store(1_000_000)
@@ -127,7 +128,7 @@ func TestCallsPostponeOnlySessionOfSameConnectionByBoundedTime(t *testing.T) {
 			sender.callCount.Add(callsPerStep)
 			f.runFor(step)
 		}
-		if expected := expectedFactor * f.sessionTimeout.getGracePeriod(); elapsed < expected || elapsed > expected+3*step {
+		if elapsed < expected || elapsed > expected+3*step {
 			t.Errorf("the session has ended after %s with %d calls per %s, expected %s", elapsed, callsPerStep, step, expected)
 		}
 	}
