@@ -17,4 +17,4 @@
 | Three acceptors per search | 0; 0 | 1.2; 5.0 |
 | The same, with 100 starved servers too | 0 | 0.8 |
 
-Lookups miss the target of 1%: bursts of unknown answers recur for up to 10 s after the trigger, also without any search. Their cause is not traced.
+Lookups miss the target of 1%: bursts of unknown answers recur for up to 10 s after the trigger, also without any search. That is [bug 1062](bug-1062-registrations-starve-acceptors.md).

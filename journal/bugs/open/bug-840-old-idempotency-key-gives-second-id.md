@@ -6,4 +6,8 @@
 - **Cause:** The first ID has the home of the pod that served its location. No map records that the pod was served.
 - **Why no fix exists:** The later map equals that of a pod that always had acceptors, where the same call must keep giving the ID with the pod's own home. A new map format could record the fact only
   for pods that gain acceptors after the upgrade. [The decision](../../decisions/derived-volume-ids.md) has the options.
+- **Considered again:**
+  - A refusal. `Map.Pods` and `Map.Homes` grow in the same order whether a pod was served or is new, so it would have to cover every pod that was added later. Keys
+    that are valid there would then have no location that gives their ID.
+  - A lookup of the ID in each other home. The acceptors forget a volume without a holder, and a creation is usually repeated before its first grant.
 - **Test:** `TestKeyOfEarlierReleaseKeepsItsIDAfterPodGainsAcceptors` marks it.
