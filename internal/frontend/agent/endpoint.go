@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -21,7 +22,8 @@ type peer struct {
 	socket     net.Conn
 	connection *connection
 	usage      *connectionUsage
-	backlog    admissionBacklog
+	// callCount counts the calls that have begun, except Heartbeat.
+	callCount atomic.Int64
 }
 
 // peerKey is the context key of a request's *peer.
@@ -116,7 +118,9 @@ func (e *endpoint) ServeHTTP(response http.ResponseWriter, request *http.Request
 		queue = e.leaseCalls
 	}
 	if procedure != voleasev1.AgentServiceHeartbeatProcedure {
-		e.table.admitCall(queue, &sender.backlog)
+		sender.callCount.Add(1)
+		request = request.WithContext(request.Context()) // A handler must not change the server's request.
+		request.Body = &admittedBody{ReadCloser: request.Body, table: e.table, queue: queue}
 	}
 	e.handler.ServeHTTP(response, request)
 }

@@ -37,10 +37,13 @@ type session struct {
 	supportingEpoch uint64
 	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
 	answeredAt rawTime
-	// backlog belongs to the connection of the latest Heartbeat, and is nil before the first.
-	backlog          *admissionBacklog
-	runningCallCount int
-	isTimedOut       bool
+	// postponedUntil is the time before which delays of the agent can explain a missing Heartbeat.
+	postponedUntil rawTime
+	// sender is the connection of the latest Heartbeat, and nil before the first. It had answeredCallCount calls at answeredAt.
+	sender            *peer
+	answeredCallCount int64
+	runningCallCount  int
+	isTimedOut        bool
 }
 
 // promise is the latest deadline that a lease was given in an epoch.
