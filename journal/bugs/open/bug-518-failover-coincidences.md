@@ -1,7 +1,7 @@
 # Bug 518: coinciding faults end a term with fast failover
 
 - **Found by:** `volease-bench random --failover`. Of 45,000 schedules, 22 broke P4, P5 or P7, and none safety. After the later fixes, 6 of 20,000 broke P7.
-- **Tests:** `TestOpenFailoverSchedulesBreakOnlyProgress` marks it, with the schedules in `bench/sim/testdata/open-failover`.
+- **Tests:** `TestOpenFailoverSchedulesBreakOnlyProgress` and `TestRareOpenSchedulesBreakOnlyProgress` mark it, with the schedules in `bench/sim/testdata/open-failover`.
 
 | Class | Trace | Why it stays |
 | --- | --- | --- |
@@ -12,3 +12,16 @@ Nine of the 22 had leases of at most 1 s, and most of those ended at their ordin
 
 Seed 122 showed the second class at `a4764138`: the revocation of the old holder's fallback missed a member at a partition. It passes with [the adaptive timeout](../../decisions/failover-adaptive-timeout.md),
 which changes when that holder falls back. That removes neither class.
+
+## With transitions
+
+Of 4,500 fresh schedules of `random --failover --transitions`, 23 failed before the fixes of bugs 1081 to 1083, and 12 after. None broke safety. The failures that were traced have these causes:
+
+| Class | Trace |
+| --- | --- |
+| A fallback under an outdated map | The monitor fails before the holder's next tick has told it of a change of its cell. The members refuse the plain renewals, and the lapse comes before the fetch and the new round (seeds 9101162 and, dense with generations, 9201265). |
+| A late end on a long path | A term that cannot resume waits 500 ms and two round trips after its round, which may follow a fetch of the map. At 100 ms it then misses the limit of 1 s (`late-end-after-long-partition.yaml`). |
+| A skipped map version | The holder must attach its terms anew, and a lapse in those round trips ends them. Bug 1081 removed only the lapse that the map itself caused. |
+
+Three of the 12 were not traced beyond their schedules: two late handovers at 100 ms, and seed 9601773, in which a crashed holder's record probably blocks a bare majority.
+A short outage of a holder can also end its term if its monitor has just failed. The checker counts that as `excused_by_lost_monitor`.

@@ -8,7 +8,7 @@
 
 ## Still open
 
-`TestOpenSchedulesBreakOnlyProgress` marks it, with the schedules in `bench/sim/testdata/open`.
+`TestRareOpenSchedulesBreakOnlyProgress` marks it, with the schedules in `bench/sim/testdata/open`.
 
 Of 15,000 dense schedules from seed 810000000, 8 broke these promises before the fixes of bugs 57, 59, 60 and 77, and 6 after: 810000866, 810003464, 810004669,
 810009463 and 810009956 (P5), and 810012774 (P7). Those were not traced. These two were:
@@ -16,7 +16,9 @@ Of 15,000 dense schedules from seed 810000000, 8 broke these promises before the
 | Dense seed | Trace |
 | --- | --- |
 | 800001054 | A transfer waits 378 ms for a target that has just been cut off. After the plain release that follows, waiters that have just failed precede the standby. The handover takes 1.024 s. |
-| 800001724 | One member of the old cell is wiped repeatedly during a change, and another refuses to vote in the joint cell (C4), though the checker counts it. |
+| 800001724 | One member of the old cell is wiped repeatedly during a change, and another refuses to vote in the joint cell (C4), though the checker counts it. It now passes with 101 seeds, and is a regression schedule. |
+
+With `--failover --transitions`, seed 9102178 has a third candidate crash during a handover, after which the releaser wins again. The checker used to excuse that.
 
 Dense seeds 800002902, 810002502 and 810012169 report `stops_first` after a stopped clock, which is outside the model. In the first and the last, the resumed holder
 renews its term (R5) after its successor's has ended, and keeps it beyond the time for which the checker exempts the fault.
