@@ -15,7 +15,7 @@ which changes when that holder falls back. That removes neither class.
 
 ## With transitions
 
-Of 4,500 fresh schedules of `random --failover --transitions`, 23 failed before the fixes of bugs 1081 to 1083, and 12 after. None broke safety. The failures that were traced have these causes:
+Of 4,500 fresh schedules of `random --failover --transitions`, 23 failed before the fixes of bugs 1081 to 1083, and 12 after. None broke safety. These classes were traced in an earlier sample:
 
 | Class | Trace |
 | --- | --- |
@@ -23,5 +23,7 @@ Of 4,500 fresh schedules of `random --failover --transitions`, 23 failed before 
 | A late end on a long path | A term that cannot resume waits 500 ms and two round trips after its round, which may follow a fetch of the map. At 100 ms it then misses the limit of 1 s (`late-end-after-long-partition.yaml`). |
 | A skipped map version | The holder must attach its terms anew, and a lapse in those round trips ends them. Bug 1081 removed only the lapse that the map itself caused. |
 
-Three of the 12 were not traced beyond their schedules: two late handovers at 100 ms, and seed 9601773, in which a crashed holder's record probably blocks a bare majority.
+The 12 were only read from their schedules. Six stayed suspended for 1.0 to 2.1 s after an outage, two were late handovers at 100 ms, and in one a crashed holder's record probably blocked a bare majority.
+Three lost a term with a timeout of 300 ms and a round trip of 100 ms. A fallback begins a beacon period and a third of the timeout after the last answered beacon, and needs two round trips.
+The guide had asked for only twice the round trip.
 A short outage of a holder can also end its term if its monitor has just failed. The checker counts that as `excused_by_lost_monitor`.
