@@ -6,19 +6,19 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// budget is a token bucket that holds the tokens of one second.
+// budget is a token bucket that holds the tokens of refillTime.
 type budget struct {
-	tokenInterval time.Duration
+	tokenInterval, refillTime time.Duration
 	// fullAt is when the bucket is full again.
 	fullAt clock.Instant
 }
 
 func newBudget(tokensPerSecond int) budget {
-	return budget{tokenInterval: time.Second / time.Duration(tokensPerSecond)}
+	return budget{tokenInterval: time.Second / time.Duration(tokensPerSecond), refillTime: time.Second}
 }
 
 // findNextToken returns the instant from which take succeeds.
-func (b *budget) findNextToken() clock.Instant { return b.fullAt.Add(b.tokenInterval - time.Second) }
+func (b *budget) findNextToken() clock.Instant { return b.fullAt.Add(b.tokenInterval - b.refillTime) }
 
 func (b *budget) take(now clock.Instant) bool {
 	if now < b.findNextToken() {

@@ -46,6 +46,8 @@ const (
 	// These bound the entries of a probe (N5, N7) and of a request that is repeated early, in bytes.
 	maxProbeSize    = 256
 	maxRepeatedSize = 512
+	// urgentBurstCount is the capacity of Channel.urgentBudget, which gains one datagram per second.
+	urgentBurstCount = 16
 )
 
 // Config describes a Channel.
@@ -74,6 +76,9 @@ type Channel struct {
 	// queues holds the peers that wait for the limiter.
 	queues  [queueCount]queue[*Peer]
 	limiter limiter
+	// urgentBudget bounds sendUrgentBehindQueue. It covers one term's last second at all members, but adds little to a
+	// lasting overload, in which further datagrams cost more leases than they save.
+	urgentBudget budget
 	// roundTrip covers all peers, because the lookup layer asks most of them rarely. Its period ends at periodEndsAt.
 	roundTrip       roundTripEstimator
 	periodEndsAt    clock.Instant
@@ -97,7 +102,7 @@ type Channel struct {
 
 // New returns a Channel without send queues.
 func New(config Config) *Channel {
-	c := &Channel{config: config, minLossTimeout: timing.MinLossTimeout}
+	c := &Channel{config: config, minLossTimeout: timing.MinLossTimeout, urgentBudget: budget{tokenInterval: time.Second, refillTime: urgentBurstCount * time.Second}}
 	if config.Layer == wire.LayerLookup {
 		c.limiter = newCreditLimiter(c)
 	} else {

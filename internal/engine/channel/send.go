@@ -29,6 +29,24 @@ func (c *Channel) sendRequest(now clock.Instant, peer *Peer, priority Priority) 
 			return c.transmit(now, peer, sendQueue, maxSize)
 		}
 	}
+	return priority == PriorityUrgent && c.sendUrgentBehindQueue(now, peer)
+}
+
+// sendUrgentBehindQueue sends a late peer a small datagram that N3 would hold back, if a handle cannot wait. A full queue
+// may have dropped the one in flight, whose loss timeout would take most of the time that a new term has left (P7).
+func (c *Channel) sendUrgentBehindQueue(now clock.Instant, peer *Peer) bool {
+	if count := len(peer.sentPackets); count == 0 || !peer.isLate || now.Sub(peer.sentPackets[count-1].sentAt) <= peer.RoundTrip()/4 {
+		return false
+	}
+	for _, sendQueue := range c.sendQueues {
+		if sendQueue.priority != PriorityUrgent || sendQueue.IsOptional == nil || peer.countPending(sendQueue) == 0 {
+			continue
+		}
+		isRequired := func(handle uint32) bool { return !sendQueue.IsOptional(now, peer, handle) }
+		if slices.ContainsFunc(peer.pending[sendQueue.index].list(), isRequired) && c.urgentBudget.take(now) {
+			return c.transmit(now, peer, sendQueue, maxProbeSize)
+		}
+	}
 	return false
 }
 
