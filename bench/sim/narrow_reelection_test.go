@@ -37,7 +37,7 @@ func TestReelectionOnNarrowLinksKeepsNewLeases(t *testing.T) {
 	}
 }
 
-// The smallest windows of 80 servers overflow the queues, so a late grant can miss all its renewals. With other seeds, that still costs leases (bug 57).
+// The smallest windows of 80 servers overflow the queues, so a late grant can miss all its renewals. With a few other seeds, that still costs leases (bug 57).
 func TestReelectionBehindOverflowingQueuesKeepsNewLeases(t *testing.T) {
 	t.Parallel()
 	if err := checkNarrowReelection(t, 16, 12_000, 500); err != nil {

@@ -102,7 +102,8 @@ type Channel struct {
 
 // New returns a Channel without send queues.
 func New(config Config) *Channel {
-	c := &Channel{config: config, minLossTimeout: timing.MinLossTimeout, urgentBudget: budget{tokenInterval: time.Second, refillTime: urgentBurstCount * time.Second}}
+	c := &Channel{config: config, minLossTimeout: timing.MinLossTimeout}
+	c.urgentBudget = budget{tokenInterval: time.Second, refillTime: urgentBurstCount * time.Second}
 	if config.Layer == wire.LayerLookup {
 		c.limiter = newCreditLimiter(c)
 	} else {

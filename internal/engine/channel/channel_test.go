@@ -409,6 +409,39 @@ func TestOnlyLatePeerGetsOneSmallDatagramUntilItIsTimely(t *testing.T) {
 	}
 }
 
+// N3. The handles are marked far more often than a round trip, and all answers are late.
+func TestUrgentHandleJoinsDatagramInFlightBehindQueueWithinBudget(t *testing.T) {
+	const roundTrip, interval = 800 * time.Millisecond, 50 * time.Millisecond
+	n := newTestNode(t, 8, wire.LayerLease)
+	isOptional := true
+	n.sendQueues[PriorityUrgent].IsOptional = func(clock.Instant, *Peer, uint32) bool { return isOptional }
+	n.markHandles(PriorityNormal, 100_000, n.peers...)
+	var inFlight []sentDatagram
+	countSmallDatagrams := func(duration time.Duration) (smallCount int) {
+		for range duration / interval {
+			n.markHandles(PriorityUrgent, 1, n.peers...)
+			for _, datagram := range n.runFor(interval) {
+				inFlight = append(inFlight, datagram)
+				if len(datagram.entries) < fullItemCount/2 {
+					smallCount++
+				}
+			}
+			for ; len(inFlight) > 0 && n.now.Sub(inFlight[0].SentAt) >= roundTrip; inFlight = inFlight[1:] {
+				n.answerRequests(inFlight[0])
+			}
+		}
+		return smallCount
+	}
+	countSmallDatagrams(5 * time.Second)
+	if count := countSmallDatagrams(5 * time.Second); count != 0 {
+		t.Errorf("optional handles caused %d small datagrams, expected none", count)
+	}
+	isOptional = false
+	if count := countSmallDatagrams(10 * time.Second); count < urgentBurstCount || count > urgentBurstCount+10 {
+		t.Errorf("%d small datagrams were sent in 10 s, expected %d to %d", count, urgentBurstCount, urgentBurstCount+10)
+	}
+}
+
 func TestEveryHandleIsAcknowledgedDespiteLoss(t *testing.T) {
 	const peerCount, handleCount = 10, 300
 	for seed := range uint64(20) {
