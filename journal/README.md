@@ -8,6 +8,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [A starved host](checks/starved-host.md) traces the worst of them.
 
 [The testers of the fourth release and of its fixes](checks/bug-round-testers.md) list the untraced leads.
+[The failures without a bug file](checks/known-failures.md) are each assigned, and [the checks' excuses](decisions/narrower-excuses.md) are narrower.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 
@@ -76,6 +77,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The acceptors choose the map](decisions/map-consensus.md)
 - [The state file and the migration](decisions/state-file-and-migration.md)
 - [Votes across forked chains](decisions/forked-chains.md)
+- [A recovery without a survivor](decisions/confirmed-recovery.md)
 - [An acceptor enforces a map before it writes it](decisions/enforce-before-write.md)
 - [Moving a volume to another home](decisions/moving-volumes.md)
 - [Moving a volume through a transit cell](decisions/transit-cells.md)
@@ -138,6 +140,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **A rule for overload outlasts it:** [952](bugs/open/bug-952-rare-stalls-prolong-yielding.md)
+- **A second server fails together with the holder:** [1080](bugs/open/bug-1080-standby-fails-with-holder.md),
+  [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -149,8 +153,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
-- **No call cancels a deletion:** [988](bugs/open/bug-988-kept-volume-loses-generation.md)
-- **A restarted acceptor forgets the servers' versions:** [972](bugs/open/bug-972-recovery-after-acceptor-restart.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)
 - **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
@@ -163,7 +165,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A watch has no standing wait that can reach it:** [746](bugs/open/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/open/bug-870-watch-stays-late-after-partition.md), [871](bugs/open/bug-871-firewall-drops-pushes.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
-  [928](bugs/open/bug-928-new-holder-shows-as-awaiting-copy.md),
   [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md)
 
 ## Fixed bugs by cause
@@ -404,7 +405,7 @@ the history of expirations.
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
-  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md)
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md), [972](bugs/fixed/bug-972-recovery-after-acceptor-restart.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
@@ -425,7 +426,8 @@ the history of expirations.
   [740](bugs/fixed/bug-740-majority-in-own-rack-freezes.md), [741](bugs/fixed/bug-741-wait-until-valid-misses-wakeup.md),
   [742](bugs/fixed/bug-742-suspension-outlasts-stall.md), [743](bugs/fixed/bug-743-short-partition-on-long-link.md),
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
-  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md)
+  [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
+  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
@@ -441,7 +443,10 @@ the history of expirations.
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md)
-- **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md)
+- **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
+- **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
+- **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
+- **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),

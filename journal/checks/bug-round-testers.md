@@ -46,11 +46,11 @@ The two slower failovers stay, as costs of F14.
 
 Testers of the fixes for those finds showed further cases of 972 and 999, and three regressions that have no bug file or test yet:
 
-- **From 989:** Servers miss a move, their old pod hangs, and a third pod is dead. The slowest grant took 16 and 41 s, against 5 s with `d0ca6e42`. `ListSilentCellAddresses` moves only one remote address forward, and the search ends if that refuses.
+- **From 989:** See [bug 1000](../bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md).
 - **From 995:** `add-copy` fails with a false "concurrent command" error beside other changes, because `AddCopy` sets `added` before `set-placement` has succeeded. With a concurrent `remove-copy`, one copy was left in 4 of 4 runs.
 - **From 995:** `exchangePlacement` has a timeout of 1 s whatever `--peer-timeout` says, so a copy with a longer round trip is never resynchronized.
 
-No test fails without these parts of fixes: 987's interval in `map_check.go`, 989's call in `planSearch`, 995's exchange before a resynchronization, and 997's limits on peers and free space.
+No test fails without these parts of fixes: 995's exchange before a resynchronization, and 997's limits on peers and free space.
 
 `TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
 
@@ -66,8 +66,7 @@ No test fails without these parts of fixes: 987's interval in `map_check.go`, 98
 - Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
 - With fast failover, `volume delete` succeeded 0.8 s into a pause of the holder, which then acquired the volume again.
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
-- `volume move` printed "does not fetch new maps" for current agents.
-- The Kubernetes controller cannot find the cluster after all its seed acceptors are retired. The controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
+- The Kubernetes controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
 - Forty processes with one name that paused for 0.8 s lost 40 to 60 of 400 terms in about half the runs on a loaded host, as in the release.
 - With 300 waiters that had just crashed, one release took 3.0 s.
 - In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
@@ -79,7 +78,7 @@ These come from reading alone:
 - `wait` touches no disk on an idle secondary, so a hung disk may count as current.
 - Acceptors enforce a map before it is synced, so a power loss of the whole site may leave servers ahead of them until a controller runs.
 - The controller's path evidence is not per cell, so one blocked process may delay the waves of cells that it does not use.
-- `key rotate` skips a listed acceptor that is not in the map yet. A member that lacks only UDP, or one in a crash loop, is never excluded.
+- A member that lacks only UDP, or one in a crash loop, is never excluded.
 - A volume that keeps losing and regaining its holder never counts as frozen.
 - `signing-key use` has a short race with the start of a wave.
 - `test/moves` reports the stored map as current, and the product the enforced one.
