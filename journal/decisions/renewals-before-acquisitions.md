@@ -52,9 +52,28 @@ Fleet was only simulated. With seed 1 it loses no lease and has 21,504 late gran
 | 32 or 64 attempts per cell behind a queue; releases of expired terms last | No gain |
 | Watches yield whenever the window is reduced | One slow rack made 2.4% of all lookups unknown. Most of the last eight answers must now be late. With 32 answers the yield began too late. |
 
+## A lost first renewal
+
+Overflow still lost leases with about half of the seeds. A log of each lost term's renewals showed one pattern. The grant came with 1.8 to 2.3 s left, at a round trip of 0.5 to 1 s,
+and only three members had the term. The full queue dropped the renewal for one of them, or an earlier datagram that it waited for (N3). The loss timeout then took 1.3 to 2 s.
+
+Further datagrams help where bytes are scarce, and harm where packets are, as in `overload-handovers`. A server cannot tell the two apart, but the first need is short, and the second lasts.
+
+| Rule | Overflow: seeds with a loss, lost leases | `overload-handovers`: lost leases at 400, 340 and 280 packets a second |
+| --- | --- | --- |
+| None | 7 of 16, 72 | 0; 0, 0; 47, 64 |
+| A late peer gets a small urgent datagram after a fifth of a round trip | 1 of 20, 1 | 62 to 403 with eight seeds |
+| After a third, if a term has under 2 s left | Not run | 103 to 384 with eight seeds |
+| After half of one | 2 of 20, 3 | 0 with eight seeds; 0, 3; 32, 234 |
+| After a whole one | Not run | Not run; 0, 0; 49, 276 |
+| **After a quarter, if a term has under 2 s left, from a budget of 16 that gains one a second** | 3 of 20, 13 | 0 with four seeds; 0, 0; 8, 122 |
+| In an overload, a grant with too little time left is proposed again, with a new lifetime | 7 of 16, 88 | 0; 0, 0; 45, 64 |
+| The last two together | 2 of 20, 7 | Not run |
+
+The budget was kept, because the rules without it are close to the collapse. The last row is within the spread, so the second rule was not.
+
 ## Open
 
-- A grant that comes late has only 1.75 s left, and with a backlog its renewal is sent about twice. Overflow thus loses up to 40 leases with about half of the seeds.
-  A higher minimum that still admits a round trip of 1.6 s lost none with six seeds. It needs the new lifetime to pass `overload-handovers`, and that pair was not tried.
+- A term at a bare majority, with 1.8 s left and a round trip of 1 s, still ends if the queue drops each renewal of the first 0.8 s for one member.
 - Grants miss twice the time of their bytes, which is 4.3 s in Fleet. An expired term costs a release and a prepare at five members, more than the election itself,
   and the last holder competes with a standby whose propose is queued.

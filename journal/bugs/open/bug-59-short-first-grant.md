@@ -46,3 +46,7 @@ and later `TestSlowConsumerGetsEveryVolumeInEachCall` got "unknown" for most vol
 
 With 200 to 240 ms each way and 10% loss, a takeover of 8,000 leases lost 25 new terms (`BenchmarkImpairedLinks/small-slow-takeover`, seed 77). A server with a
 backlog sends a member one step per loss timeout, so a first grant has room for only two. That was traced, and not measured again after the changes above.
+
+A design review (a model) tried the long first grant for every term. The marked test passed, but `TestDeafHolderAndDeadProposerDelayTakeoverAtMostFiveSeconds` took 6.9 s, which breaks P4.
+No duration meets both promises: the members get the same datagrams from a proposer that has crashed and from a new holder that stalls. P5 needs the first one's record to end
+within about 650 ms, and the test needs the second one's to last 2 s.
