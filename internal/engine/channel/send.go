@@ -29,13 +29,17 @@ func (c *Channel) sendRequest(now clock.Instant, peer *Peer, priority Priority) 
 			return c.transmit(now, peer, sendQueue, maxSize)
 		}
 	}
-	return priority == PriorityUrgent && c.sendUrgentBehindQueue(now, peer)
+	return priority == PriorityUrgent && c.IsLoaded(now) && c.sendUrgentBehindQueue(now, peer)
 }
 
-// sendUrgentBehindQueue sends a late peer a small datagram that N3 would hold back, if a handle cannot wait. A full queue
-// may have dropped the one in flight, whose loss timeout would take most of the time that a new term has left (P7).
+// sendUrgentBehindQueue sends a late peer a small datagram that N3 would hold back in a mass change, if a handle cannot wait.
+// A full queue may have dropped the one in flight, whose loss timeout would take half the time that a new term has left, or more (P7).
 func (c *Channel) sendUrgentBehindQueue(now clock.Instant, peer *Peer) bool {
-	if count := len(peer.sentPackets); count == 0 || !peer.isLate || now.Sub(peer.sentPackets[count-1].sentAt) <= peer.RoundTrip()/4 {
+	if len(peer.sentPackets) == 0 || !peer.isLate {
+		return false
+	}
+	latest := peer.sentPackets[len(peer.sentPackets)-1]
+	if latest.timeoutAt.Sub(latest.sentAt) < timing.UrgentTimeLeft/2 || now.Sub(latest.sentAt) <= peer.RoundTrip()/4 {
 		return false
 	}
 	for _, sendQueue := range c.sendQueues {
