@@ -44,13 +44,7 @@ They also read each changed test. These were less strict, and were repaired: `re
 
 The two slower failovers stay, as costs of F14.
 
-Testers of the fixes for those finds showed further cases of 972 and 999, and three regressions that have no bug file or test yet:
-
-- **From 989:** See [bug 1000](../bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md).
-- **From 995:** `add-copy` fails with a false "concurrent command" error beside other changes, because `AddCopy` sets `added` before `set-placement` has succeeded. With a concurrent `remove-copy`, one copy was left in 4 of 4 runs.
-- **From 995:** `exchangePlacement` has a timeout of 1 s whatever `--peer-timeout` says, so a copy with a longer round trip is never resynchronized.
-
-No test fails without these parts of fixes: 995's exchange before a resynchronization, and 997's limits on peers and free space.
+Testers of the fixes for those finds showed further cases of 972 and 999, and the regressions 1000, 1020 and 1021.
 
 `TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
 
