@@ -66,11 +66,13 @@ Further datagrams help where bytes are scarce, and harm where packets are, as in
 | After a third, if a term has under 2 s left | Not run | 103 to 384 with eight seeds |
 | After half of one | 2 of 20, 3 | 0 with eight seeds; 0, 3; 32, 234 |
 | After a whole one | Not run | Not run; 0, 0; 49, 276 |
-| **After a quarter, if a term has under 2 s left, from a budget of 16 that gains one a second** | 3 of 20, 13 | 0 with four seeds; 0, 0; 8, 122 |
+| After a quarter, if a term has under 2 s left, from a budget of 16 that gains one a second | 3 of 20, 13 | 0 with four seeds; 0, 0; 8, 122 |
+| **The same, only in a mass change and with a loss timeout of 1 s or more** | 0 of 12; with fresh seeds 1 of 9, 3 | 0 with its own seed |
 | In an overload, a grant with too little time left is proposed again, with a new lifetime | 7 of 16, 88 | 0; 0, 0; 45, 64 |
-| The last two together | 2 of 20, 7 | Not run |
+| That and the budget together | 2 of 20, 7 | Not run |
 
-The budget was kept, because the rules without it are close to the collapse. The last row is within the spread, so the second rule was not.
+The budget was kept, because the rules without it are close to the collapse. The last row is within the spread, so the further propose was not.
+Without its last two conditions, it made one handover late in `TestLookupsLeaveRoomForLeasesOfMajorityOnNarrowLinks`, and one in `fleet-reelection-low-bandwidth`.
 
 ## Open
 

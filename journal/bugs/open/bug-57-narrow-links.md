@@ -24,7 +24,7 @@ A first slot of one datagram on every path made 20,000 calls a second miss their
 After a blackout, new terms moved to other groups through a full queue, and watches competed with them. [The decision](../../decisions/renewals-before-acquisitions.md) has the trace, the fix and the
 rejected rules. `TestCongestedGroupIsRenewedDespiteUndecidedAttempt` and `TestReelectionOnNarrowLinksKeepsNewLeases` fail without it.
 80 servers on five links of 1 Mbit/s, which had lost 346 to 518 leases, then lost up to 40 with about half of all seeds: a dropped first renewal waited for its loss timeout.
-It is now sent again earlier, at a cost of at most 16 small datagrams and one a second (`TestUrgentHandleJoinsDatagramInFlightBehindQueueWithinBudget`). FRESH
+It is now sent again earlier, at a cost of at most 16 small datagrams and one a second (`TestUrgentHandleJoinsDatagramInFlightBehindQueueWithinBudget`). With the seeds 1 to 12 none is lost; of the fresh seeds 101 to 109, one loses 3.
 `TestReelectionBehindOverflowingQueuesKeepsNewLeases` requires none with seed 1.
 
 ## Still open: a relay on a narrow link
