@@ -39,9 +39,20 @@ Six later runs of `2b56f9e4`, on a host that withheld 11 to 84 CPU seconds from 
 The second was overloaded again 3 s after the fault, with 164,734 suspended volume-seconds and two handovers of over 1 s. [Five more](advance-question.md) had 3.0 to 3.9 s, and one lost a healthy lease.
 The build of the table's last row needed 3.0 s or more on that host too, so its 1.7 s holds only on a quiet one.
 
+Ten runs of `328fa89f` logged each server's lapses, fallbacks and rounds, in order to trace that lost lease and the suspensions of 2.7 s. Neither recurred: no healthy lease was lost, and no suspension lasted over 1.4 s.
+In the last two rows, a real-time process took random periods of 10 to 300 ms from every core, from 3 s before the fault until the end.
+
+| CPU time taken | Freeze p99 (ms) | Suspended volume-seconds |
+| --- | --- | --- |
+| None | 2,082; 1,989; 1,833; 1,600; 1,702; 2,247 | 596; 5,529; 1,032; 35,911; 4,656; 30 |
+| 12% | 5,533 (20 volumes had not moved after 7 s); 3,317 | 37,548; 6,042 |
+| 25% | Over 7,000: a third of the VMs had not learnt the holder when the two runs ended. | 65,156; 41,881 |
+
+Two further runs did not reach time 0, because the host withheld over 1,000 CPU seconds from each.
+
 ## What remains
 
 In three of those six runs, half of the rack's servers had no successor for 1.0 to 1.4 s. The likely cause is that one short pause of the host makes all beacons of a slot late, which F13 counts as several symptoms of that rack.
-Counting pauses instead would report a starved rack sooner too, so it needs the measurements of [the starved host](failover-adaptive-timeout.md). It was not built.
+Counting pauses instead would report a starved rack sooner too, so it needs the measurements of [the starved host](failover-adaptive-timeout.md). It was not built, because a starved rack whose second pause exceeds the timeout would then lose its leases, which is worse than a late report.
 
 `TestFailedRackIsReportedInOneBatch` replaced a test whose owners ignored their slots, and allowed three datagrams per member. Such owners now cost one each.
