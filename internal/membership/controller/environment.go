@@ -27,7 +27,8 @@ type Report struct {
 	// IsUpgraded is that of consensus.State.
 	IsUpgraded bool
 	// Problem is why servers could not get the acceptor's vote if it joined a cell, such as "is in its restart wait", or empty.
-	Problem string
+	Problem         string
+	IsInRestartWait bool
 }
 
 // Observation is the state of the acceptors of one map. Its functions are called only while something is to be changed, so

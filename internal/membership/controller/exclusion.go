@@ -15,7 +15,8 @@ const (
 	failureLimitDivisor = 10
 )
 
-// liveness is how long an acceptor has been responsive, or unresponsive outside an outage.
+// liveness is how long an acceptor has been responsive, or unresponsive outside an outage. A restart wait counts as
+// unresponsive, because an acceptor in a crash loop answers and never votes.
 type liveness struct {
 	isResponsive bool
 	duration     time.Duration
@@ -27,7 +28,7 @@ func (s *step) updateLiveness() {
 	for _, acceptor := range s.m.Acceptors {
 		entry, isKnown := s.liveness[acceptor.ID]
 		outage := outages[placement.GetPod(acceptor.Location)]
-		switch isResponsive := s.isResponsive(acceptor.ID); {
+		switch isResponsive := s.isResponsive(acceptor.ID) && !s.Reports[acceptor.ID].IsInRestartWait; {
 		case !isKnown || entry.isResponsive != isResponsive:
 			entry = liveness{isResponsive: isResponsive}
 		case isResponsive || outage == "":
@@ -102,7 +103,7 @@ func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 	var failed []placement.Acceptor
 	outages := s.findOutages()
 	for _, acceptor := range s.selectAcceptors(func(member placement.MemberID) bool {
-		return s.isEligible(member) && s.hasStableLiveness(member, false)
+		return s.isEligible(member) && s.isUnresponsive(member) && s.hasStableLiveness(member, false)
 	}) {
 		if refusal := cmp.Or(outages[placement.GetPod(acceptor.Location)], s.exclusionRefusals[acceptor.ID]); refusal != "" {
 			s.status.RepairRefusal = refusal

@@ -121,6 +121,34 @@ func TestDestroyedAcceptorIsReplacedAndReadmitted(t *testing.T) {
 	holder.requireUninterrupted()
 }
 
+func TestAcceptorInCrashLoopIsReplaced(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDEFG"))
+	holder, looping := c.startHolder(), c.findAcceptor(c.getHead().Cells[0].Members[0])
+	c.startProcess(runController)
+	const uptime, downtime = 4 * time.Second, 2 * time.Second
+	for range (replaceAfter + time.Minute) / (uptime + downtime) {
+		looping.node.Stop()
+		c.world.RunFor(downtime)
+		looping.restartWith(looping.state)
+		c.world.RunFor(uptime)
+	}
+	if c.getHead().IsCellMember(looping.ID) {
+		t.Fatalf("%s is still a member", looping.Name)
+	}
+	holder.requireUninterrupted()
+}
+
+func TestAcceptorInRestartWaitIsNotExcluded(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDEFG"))
+	restarted := c.findAcceptor(c.getHead().Cells[0].Members[0])
+	c.startProcess(runController)
+	restarted.node.Stop()
+	c.world.RunFor(replaceAfter - 3*time.Second)
+	restarted.restartWith(restarted.state)
+	c.world.RunFor(replaceAfter)
+	c.requireVersion(2)
+}
+
 func TestRepairDoesNotWaitForSecondFailedAcceptor(t *testing.T) {
 	for _, second := range "ABCDEFG" {
 		c := newCluster(t, 0, makeCell("ABCDEFG"))

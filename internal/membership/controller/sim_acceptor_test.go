@@ -170,7 +170,7 @@ func (a *simAcceptor) makeReport() controller.Report {
 		DirectoryID: a.state.DirectoryID, Current: a.current, Drained: a.drain.GetDrained(a.node.Host().Now()), IsUpgraded: a.state.IsUpgraded,
 	}
 	if a.getStatus().RestartWaitLeft > 0 {
-		report.Problem = "is in its restart wait"
+		report.Problem, report.IsInRestartWait = "is in its restart wait", true
 	}
 	return report
 }

@@ -78,6 +78,7 @@ func (s *session) Observe(m *placement.Map) (controller.Observation, error) {
 			reports[status.ID] = controller.Report{
 				DirectoryID: status.DirectoryID, IsUpgraded: m.IsLegacy() && status.IsEnrolled, Problem: o.describeProblem(status),
 				Current: decodeMapID(status.MapVersion, status.MapHash), Drained: decodeMapID(status.DrainedVersion, status.DrainedHash),
+				IsInRestartWait: status.RestartWaitLeft > 0,
 			}
 		}
 	}
