@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -29,6 +30,12 @@ func (e Extent) validate() error {
 // getIndexRange returns the first and the last unit of 1<<shift bytes that e touches. An empty extent touches one.
 func (e Extent) getIndexRange(shift uint8) (first, last int64) {
 	return e.Offset >> shift, (e.Offset + max(e.Size, 1) - 1) >> shift
+}
+
+// getMinScale returns the lowest scale of a bitmap that has e.
+func (e Extent) getMinScale() uint8 {
+	_, last := e.getIndexRange(minRegionShift)
+	return uint8(bits.Len64(uint64(last / (8 * maxBitmapSize))))
 }
 
 // bitmap is an immutable set of regions. The zero value is empty.
@@ -58,12 +65,16 @@ func (b bitmap) addExtents(extents ...Extent) bitmap {
 	if b.IsFull {
 		return b
 	}
+	scale := b.Scale
+	for _, extent := range extents {
+		scale = max(scale, extent.getMinScale())
+	}
+	if scale > b.Scale {
+		b = bitmap{Scale: scale}.addExtents(b.listExtents()...)
+	}
 	b.Bits = slices.Clone(b.Bits)
 	for _, extent := range extents {
 		first, last := extent.getIndexRange(minRegionShift + b.Scale)
-		if last/8 >= maxBitmapSize {
-			return bitmap{Scale: b.Scale + 1}.addExtents(append(b.listExtents(), extents...)...)
-		}
 		b.Bits = append(b.Bits, make([]byte, max(0, int(last/8)+1-len(b.Bits)))...)
 		for index := first; index <= last; index++ {
 			b.Bits[index/8] |= 1 << (index % 8)
@@ -76,7 +87,14 @@ func (b bitmap) addBitmap(other bitmap) bitmap {
 	if other.IsFull {
 		return other
 	}
-	return b.addExtents(other.listExtents()...)
+	if b.IsFull || b.Scale != other.Scale {
+		return b.addExtents(other.listExtents()...)
+	}
+	b.Bits = append(slices.Clone(b.Bits), make([]byte, max(0, len(other.Bits)-len(b.Bits)))...)
+	for index, value := range other.Bits {
+		b.Bits[index] |= value
+	}
+	return b
 }
 
 func (b bitmap) hasRegion(index int64) bool {

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"maps"
+	"iter"
 	"slices"
 	"sync"
 )
@@ -79,8 +79,29 @@ func (l checkpointList) findDifferences(other checkpointList) (differences bitma
 // recentWrites has the regions of the writes since the last checkpoint. It lets a write to a marked region skip the
 // disk, and tells a checkpoint which marks to keep. The zero value is empty.
 type recentWrites struct {
-	mutex   sync.Mutex
-	regions map[int64]recentRegion
+	mutex sync.Mutex
+	// regions has each write at its own Extent.getMinScale, because no bitmap with that write has smaller regions.
+	// That bounds the entries of a write, and of each scale, by the bits of a bitmap.
+	regions map[regionKey]recentRegion
+	// union has all of regions.
+	union bitmap
+}
+
+type regionKey struct{ scale, index uint32 }
+
+func (k regionKey) getExtent() Extent {
+	regionSize := int64(1) << (minRegionShift + k.scale)
+	return Extent{Offset: int64(k.index) * regionSize, Size: regionSize}
+}
+
+func iterateRegions(extent Extent) iter.Seq[regionKey] {
+	return func(yield func(regionKey) bool) {
+		scale := extent.getMinScale()
+		index, last := extent.getIndexRange(minRegionShift + scale)
+		for index <= last && yield(regionKey{scale: uint32(scale), index: uint32(index)}) {
+			index++
+		}
+	}
 }
 
 type recentRegion struct {
@@ -93,13 +114,16 @@ func (r *recentWrites) addWrite(w mirroredWrite) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.regions == nil {
-		r.regions = map[int64]recentRegion{}
+		r.regions = map[regionKey]recentRegion{}
 	}
 	isMarked := true
-	for index, last := w.Extent.getIndexRange(minRegionShift); index <= last; index++ {
-		region := r.regions[index]
+	for key := range iterateRegions(w.Extent) {
+		region := r.regions[key]
 		region.lastWrite.raiseTo(w.Position)
-		r.regions[index], isMarked = region, isMarked && region.isMarked
+		r.regions[key], isMarked = region, isMarked && region.isMarked
+	}
+	if !isMarked {
+		r.union = r.union.addExtents(w.Extent)
 	}
 	return isMarked
 }
@@ -108,9 +132,9 @@ func (r *recentWrites) addWrite(w mirroredWrite) bool {
 func (r *recentWrites) confirmMarks(extent Extent) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, last := extent.getIndexRange(minRegionShift); index <= last; index++ {
-		if region, isRecent := r.regions[index]; isRecent {
-			r.regions[index] = recentRegion{lastWrite: region.lastWrite, isMarked: true}
+	for key := range iterateRegions(extent) {
+		if region, isRecent := r.regions[key]; isRecent {
+			r.regions[key] = recentRegion{lastWrite: region.lastWrite, isMarked: true}
 		}
 	}
 }
@@ -119,17 +143,21 @@ func (r *recentWrites) confirmMarks(extent Extent) {
 func (r *recentWrites) removeWrites(finished position) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.regions, func(_ int64, region recentRegion) bool { return !finished.isBefore(region.lastWrite) })
+	var extents []Extent
+	for key, region := range r.regions {
+		if finished.isBefore(region.lastWrite) {
+			extents = append(extents, key.getExtent())
+		} else {
+			delete(r.regions, key)
+		}
+	}
+	r.union = bitmap{}.addExtents(extents...)
 }
 
-func (r *recentWrites) buildBitmap() bitmap {
+func (r *recentWrites) getBitmap() bitmap {
 	r.mutex.Lock()
-	extents := make([]Extent, 0, len(r.regions))
-	for index := range r.regions {
-		extents = append(extents, Extent{Offset: index << minRegionShift})
-	}
-	r.mutex.Unlock()
-	return bitmap{}.addExtents(extents...)
+	defer r.mutex.Unlock()
+	return r.union
 }
 
 // markIntent returns once the regions of w are marked durably. Concurrent writes share one update of the state.
@@ -137,7 +165,7 @@ func (c *Copy) markIntent(w mirroredWrite) error {
 	if c.recentWrites.addWrite(w) {
 		return nil
 	}
-	err := c.state.change(func(s *state) { s.Checkpoints = s.Checkpoints.markRegions(c.recentWrites.buildBitmap()) })
+	err := c.state.change(func(s *state) { s.Checkpoints = s.Checkpoints.markRegions(c.recentWrites.getBitmap()) })
 	if err == nil {
 		c.recentWrites.confirmMarks(w.Extent)
 	}
@@ -152,6 +180,6 @@ func (c *Copy) applyCheckpoint(s *state, added checkpoint) {
 	_ = c.counter.raiseTo(writeCounter{CheckpointCount: added.Number}) // After a failure, the next load discards the checkpoint.
 	c.counter.writeBack()
 	c.recentWrites.removeWrites(added.Position)
-	added.Changed = c.recentWrites.buildBitmap()
+	added.Changed = c.recentWrites.getBitmap()
 	s.Checkpoints, s.IsRebuilding, s.IsRolledBack = s.Checkpoints.addCheckpoint(added), false, false
 }

@@ -104,7 +104,7 @@ func (t *Term) storeCheckpoint(ctx context.Context, finished position) error {
 	})
 	c.recentWrites.removeWrites(finished)
 	if stored := c.state.getSnapshot().Checkpoints; !isNeeded && len(stored) > 0 {
-		isNeeded = !reflect.DeepEqual(stored[len(stored)-1].Changed, c.recentWrites.buildBitmap())
+		isNeeded = !reflect.DeepEqual(stored[len(stored)-1].Changed, c.recentWrites.getBitmap())
 	}
 	if !isNeeded || len(mirrors) == 0 {
 		return nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -214,6 +215,23 @@ func TestDamagedExtentOfSecondaryIsCopied(t *testing.T) {
 	b.blocks[4].Store(-1)
 	requireError(t, b.getCopy().MarkDamaged(getBlockExtent(4)), nil)
 	a.waitUntil("the region is copied", func() bool { return a.copiedBlocks.Load() == 0b110000 && b.blocks[4].Load() == 0 })
+}
+
+// Bug 1181.
+func TestMarkDamagedCoversWholeVolume(t *testing.T) {
+	_, b := createPair(t, modeLog)
+	c := b.getCopy()
+	shared := checkpointList{{ID: "shared", Copies: []CopyID{c.id}}}
+	requireError(t, c.state.change(func(s *state) { s.Checkpoints = shared }), nil)
+	requireError(t, c.MarkDamaged(Extent{Size: math.MaxInt64}), nil)
+	if actual, expected := shared.findDifferences(c.state.getSnapshot().Checkpoints).listExtents(), []Extent{{Size: maxVolumeSize}}; !slices.Equal(actual, expected) {
+		t.Errorf("the copies differ in %v, expected %v", actual, expected)
+	}
+	for _, extent := range []Extent{{Offset: -1}, {Size: -1}, {Offset: maxVolumeSize}} {
+		if c.MarkDamaged(extent) == nil {
+			t.Errorf("MarkDamaged accepts %v", extent)
+		}
+	}
 }
 
 // Bug 508.

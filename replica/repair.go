@@ -110,26 +110,25 @@ type servedBlocks struct {
 	base  volease.Generation
 	// acknowledged is the last write before the first recorded block. It reveals a source that has been rolled back.
 	acknowledged position
-	// words has one bit for each block, in groups of 64.
-	words map[int64]uint64
+	blocks       blockSet
 }
 
 // resetBase is called when the copy has served nothing under a generation after base.
 func (b *servedBlocks) resetBase(base volease.Generation, acknowledged position) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.base, b.acknowledged, b.words = base, acknowledged, map[int64]uint64{}
+	b.base, b.acknowledged, b.blocks = base, acknowledged, blockSet{}
 }
 
 // addExtent records a request that is answered under generation, after the write at acknowledged.
 func (b *servedBlocks) addExtent(generation volease.Generation, acknowledged position, extent Extent) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.words) == 0 {
+	if len(b.blocks) == 0 {
 		b.acknowledged = acknowledged
 	}
-	for block, last := extent.getIndexRange(blockShift); generation != b.base && block <= last; block++ {
-		b.words[block/64] |= 1 << (block % 64)
+	if generation != b.base {
+		b.blocks.addExtent(extent)
 	}
 }
 
@@ -137,10 +136,5 @@ func (b *servedBlocks) addExtent(generation volease.Generation, acknowledged pos
 func (b *servedBlocks) isCurrentOn(set replicaSet, begun position, extent Extent) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for block, last := extent.getIndexRange(blockShift); block <= last; block++ {
-		if b.words[block/64]&(1<<(block%64)) != 0 {
-			return false
-		}
-	}
-	return set.hasAtLeast(b.base) && !begun.isBefore(b.acknowledged)
+	return !b.blocks.overlapsExtent(extent) && set.hasAtLeast(b.base) && !begun.isBefore(b.acknowledged)
 }

@@ -175,10 +175,12 @@ func (c *Copy) pruneServers(ctx context.Context) error {
 
 // MarkDamaged makes the primary resynchronize extent of this secondary, for example after a checksum mismatch. It ends the
 // primary's session, so it must not be called within ApplyWrite. A primary calls RepairLocal instead.
+// extent may have any size, so Extent{Size: math.MaxInt64} is the whole volume.
 func (c *Copy) MarkDamaged(extent Extent) error {
-	if err := extent.validate(); err != nil {
+	if err := (Extent{Offset: extent.Offset, Size: min(extent.Size, 0)}).validate(); err != nil {
 		return err
 	}
+	extent.Size = min(extent.Size, maxVolumeSize-extent.Offset)
 	return c.fence.endSession(func() error {
 		if c.getHeldTerm() != nil {
 			return errors.New("replica: MarkDamaged was called on the primary")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +16,6 @@ import (
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
-
-// maxExtentSize is the largest replica.Extent.
-const maxExtentSize = 1 << 40
 
 // volumeCopy is one copy of a volume.
 type volumeCopy struct {
@@ -95,7 +93,7 @@ func (c *volumeCopy) openFiles() (err error) {
 	if err = c.data.Load(); err == nil {
 		err = c.local.ConfirmMove() // Load accepts a copied data file only after the operator's statement that it is the latest.
 	} else if !c.hasGeneration() {
-		err = c.local.MarkDamaged(replica.Extent{Size: maxExtentSize}) // An interrupted rebuild begins again.
+		err = c.local.MarkDamaged(replica.Extent{Size: math.MaxInt64}) // An interrupted rebuild begins again.
 	}
 	if err != nil {
 		return errors.Join(err, c.local.Close(), c.data.Close())
