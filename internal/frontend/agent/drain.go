@@ -40,7 +40,7 @@ func (a *Agent) Drain(context.Context, *voleasev1.DrainRequest) (*voleasev1.Drai
 	return &voleasev1.DrainResponse{
 		ReleasedCount: uint32(releasedCount),
 		KeptCount:     uint32(len(kept)),
-		KeptVolumeIds: kept[:countFittingElements(kept, func(volume string) int { return len(volume) })],
+		KeptVolumeIds: kept[:countFittingElements(kept, estimateVolumeIDSize)],
 	}, nil
 }
 

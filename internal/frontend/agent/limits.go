@@ -71,6 +71,8 @@ const (
 	releaseTimeout = 2 * time.Second
 	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.
 	ShutdownTimeout = maxKeepAliveTimeout + releaseTimeout
+	// ExitTimeout is when the process exits with an unfinished shutdown, whose CPU time grows with the leases. The manual promises 13 s.
+	ExitTimeout = ShutdownTimeout + 500*time.Millisecond
 	// A drain repeats its lookups at intervals that grow with the time since its last progress.
 	minDrainPollInterval = 10 * time.Millisecond
 	maxDrainPollInterval = 500 * time.Millisecond

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
@@ -28,7 +26,7 @@ func (t *table) listPage(pageToken string, pageSize int) *voleasev1.ListLeasesRe
 	claims := slices.DeleteFunc(t.listClaims(), func(c *claim) bool { return c.comparePosition(volume, sequenceNumber) <= 0 })
 	slices.SortFunc(claims, func(a, b *claim) int { return a.comparePosition(b.volume.String(), b.sequenceNumber) })
 	leases, described := t.describeClaims(claims[:min(len(claims), pageSize)])
-	count := countFittingElements(leases, func(lease *voleasev1.ListedLease) int { return proto.Size(lease) })
+	count := countFittingElements(leases, estimateListedLeaseSize)
 	response := &voleasev1.ListLeasesResponse{Leases: leases[:count]}
 	if count < len(leases) {
 		response.NextPageToken = described[count-1].formatPageToken()

@@ -13,11 +13,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
+const defaultReceiveLimit = 4 << 20
+
 // These responses have one element per element of the request, so they cannot be split.
 func TestLargestUnaryResponsesFitDefaultReceiveLimit(t *testing.T) {
-	const defaultReceiveLimit = 4 << 20
 	holder := &voleasev1.Holder{
-		Server: strings.Repeat("n", wire.MaxNameLength), Token: paxoslease.MaxCounter, ServiceAddress: strings.Repeat("a", wire.MaxServiceAddressLength),
+		Server: strings.Repeat("n", wire.MaxNameLength), Token: paxoslease.MaxCounter, ServiceAddress: strings.Repeat("<", wire.MaxServiceAddressLength),
 	}
 	lease := &voleasev1.Lease{
 		LeaseId: 1, State: stateHeld, Reason: reasonNoStandby, Token: paxoslease.MaxCounter, Version: math.MaxUint64, GenerationPublished: true,
@@ -29,6 +30,34 @@ func TestLargestUnaryResponsesFitDefaultReceiveLimit(t *testing.T) {
 	} {
 		if size := proto.Size(response); size > defaultReceiveLimit {
 			t.Errorf("%T has %d bytes, expected at most %d", response, size, defaultReceiveLimit)
+		}
+		if encoded, _ := (jsonCodec{}).Marshal(response); len(encoded) > maxBatchSize<<10 {
+			t.Errorf("%T has %d bytes in JSON, expected at most 1 KiB for each of %d IDs", response, len(encoded), maxBatchSize)
+		}
+	}
+}
+
+func fillResponseField[T any](element T, estimateSize func(T) int) []T {
+	elements := slices.Repeat([]T{element}, maxLeaseCount)
+	return elements[:countFittingElements(elements, estimateSize)]
+}
+
+// Bug 1183.
+func TestSplitResponsesFitDefaultReceiveLimitInBothEncodings(t *testing.T) {
+	volume := strings.Repeat("v", 32)
+	lease := &voleasev1.ListedLease{VolumeId: volume, State: voleasev1.State_STATE_STOPPING, Token: math.MaxUint64, HasStandby: true}
+	observation := &voleasev1.Observation{
+		VolumeId: volume, Server: "n", Token: math.MaxUint64, AgeMs: math.MaxUint32, AskedAfterMs: math.MaxUint64,
+		ServiceAddress: strings.Repeat(`"`, wire.MaxServiceAddressLength), Error: `"`,
+	}
+	for _, response := range []proto.Message{
+		&voleasev1.ListLeasesResponse{Leases: fillResponseField(lease, estimateListedLeaseSize)},
+		&voleasev1.WatchResponse{Observations: fillResponseField(observation, estimateObservationSize)},
+		&voleasev1.DrainResponse{KeptVolumeIds: fillResponseField(volume, estimateVolumeIDSize)},
+	} {
+		encoded, err := jsonCodec{}.Marshal(response)
+		if size := max(len(encoded), proto.Size(response)); err != nil || size > defaultReceiveLimit {
+			t.Errorf("%T has %d bytes and the error %v, expected at most %d", response, size, err, defaultReceiveLimit)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -128,7 +127,7 @@ func (a *Agent) buildWatchResponse(observations []volease.Observation, receivedA
 			response.Observations[i].Error = observation.Err.Error()
 		}
 	}
-	count := countFittingElements(response.Observations, func(observation *voleasev1.Observation) int { return proto.Size(observation) })
+	count := countFittingElements(response.Observations, estimateObservationSize)
 	response.Observations = response.Observations[:count]
 	return response
 }

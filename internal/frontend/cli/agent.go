@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,13 +83,22 @@ func runAgent(command *cobra.Command, options agentOptions) error {
 	if err != nil {
 		return err
 	}
-	defer closeClient()
-	closeContext, cancelClose := delayCancellation(command.Context(), agent.ShutdownTimeout)
+	return runWithExitTimeout(command.Context(), func() error {
+		defer closeClient()
+		return serveAgent(command.Context(), agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger}, node.MetricsListen, listeners, finishStartup)
+	})
+}
+
+// serveAgent serves until ctx ends, and then closes config.Client.
+func serveAgent(ctx context.Context, config agent.Config, metricsAddress string, listeners []net.Listener, finishStartup func()) error {
+	client, logger := config.Client, config.Logger
+	closeContext, cancelClose := delayCancellation(ctx, agent.ShutdownTimeout)
 	defer cancelClose()
+	defer context.AfterFunc(closeContext, func() { logger.Warn("the shutdown has timed out; unreleased leases will expire") })()
 	defer func() { _ = client.CloseContext(closeContext) }() // closeClient logs the error of the event loop.
 
-	service := agent.New(agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger})
-	monitor, err := startAgentMonitoring(node.MetricsListen, logger, service, client)
+	service := agent.New(config)
+	monitor, err := startAgentMonitoring(metricsAddress, logger, service, client)
 	if err != nil {
 		service.Close()
 		return err
@@ -97,11 +107,26 @@ func runAgent(command *cobra.Command, options agentOptions) error {
 	finishStartup()
 	for _, listener := range listeners {
 		if tlsListener, isTLS := listener.(*agent.TLSListener); isTLS {
-			go tlsListener.ReloadFiles(command.Context(), logger)
+			go tlsListener.ReloadFiles(ctx, logger)
 		}
-		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
+		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", config.IsLookupOnly)
 	}
-	return service.Serve(command.Context(), listeners)
+	return service.Serve(ctx, listeners)
+}
+
+// runWithExitTimeout returns the result of run, or nil agent.ExitTimeout after the end of ctx. The process must then exit,
+// which is as safe as a crash: the unreleased leases expire.
+func runWithExitTimeout(ctx context.Context, run func() error) error {
+	ctx, cancel := delayCancellation(ctx, agent.ExitTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- run() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 // delayCancellation returns a context that ends delay after parent does.
