@@ -460,7 +460,7 @@ the history of expirations.
   [730](bugs/fixed/bug-730-slow-and-hung-disks.md),
   [886](bugs/fixed/bug-886-slow-peer-delays-first-vote.md), [887](bugs/fixed/bug-887-crashed-waiters-delay-takeover.md),
   [888](bugs/fixed/bug-888-crash-loops-change-monitors.md), [889](bugs/fixed/bug-889-start-hides-mass-silence.md),
-  [1150](bugs/fixed/bug-1150-looping-acceptor-is-never-replaced.md)
+  [1150](bugs/fixed/bug-1150-looping-acceptor-is-never-replaced.md), [1151](bugs/fixed/bug-1151-crashed-waiters-hide-standby.md)
 - **A call or a command did not end, could not be repeated, or kept an old setting:**
   [762](bugs/fixed/bug-762-interrupted-creation.md), [764](bugs/fixed/bug-764-outdated-rank.md),
   [770](bugs/fixed/bug-770-request-recipe-hangs.md), [771](bugs/fixed/bug-771-release-exited-never-returns.md),

@@ -56,6 +56,19 @@ func TestHandoverBehindCrashedWaitersTakesAtMostOneSecond(t *testing.T) {
 	}
 }
 
+// S8.
+func TestTransferFindsStandbyBehindCrashedWaiters(t *testing.T) {
+	for _, crashCount := range []int{6, acceptor.MaxWaitersPerVolume - 1} {
+		c := newCell(t)
+		holder := c.holdSteadily()
+		c.crashWaiters(crashCount, time.Millisecond)
+		standby := c.b.Acquire(volume)
+		c.RunFor(10 * time.Millisecond)
+		c.requireTransfer(holder, "", nil)
+		c.RunUntilTrue("the standby holds", time.Second, standby.IsHeld)
+	}
+}
+
 // S1.
 func TestFullTableKeepsLiveWaitersAndAdmitsStandbyOnceOneIsSilent(t *testing.T) {
 	t.Parallel()

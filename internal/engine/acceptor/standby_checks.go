@@ -7,12 +7,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-const (
-	// maxCheckedStandbys bounds the standbys that one KindCheckStandby has asked.
-	maxCheckedStandbys = 4
-	// maxStandbyQuestions bounds the questions that are kept. Further checks time out.
-	maxStandbyQuestions = 1 << 20
-)
+// maxStandbyQuestions bounds the questions that are kept. Further checks time out.
+const maxStandbyQuestions = 1 << 20
 
 // standbyQuestion is a holder's question whether one standby can acquire.
 type standbyQuestion struct {
@@ -34,6 +30,8 @@ type standbyChecker struct {
 	table                  *table
 	waiters                *waiterTable
 	pingQueue, answerQueue *channel.SendQueue
+	// lastTurnQueue has the questions from maxSpacedTurn on. It overdraws the window, which crashed waiters could fill.
+	lastTurnQueue *channel.SendQueue
 	// questions is in order of arrival. firstID is the ID of the first, and the others follow.
 	questions []standbyQuestion
 	firstID   uint32
@@ -52,13 +50,17 @@ func (c *standbyChecker) isBroadcast(id uint32) bool {
 	return question != nil && question.isBroadcast
 }
 
-func (c *standbyChecker) ask(question standbyQuestion) {
+func (c *standbyChecker) ask(question standbyQuestion, turn int) {
 	for len(c.questions) > 0 && question.askedAt.Sub(c.questions[0].askedAt) > timing.MaxBacklogWait {
 		c.questions = c.questions[1:]
 		c.firstID++
 	}
 	if len(c.questions) < maxStandbyQuestions {
-		c.pingQueue.Mark(question.standby.peer, c.firstID+uint32(len(c.questions)))
+		sendQueue := c.pingQueue
+		if turn >= maxSpacedTurn {
+			sendQueue = c.lastTurnQueue
+		}
+		sendQueue.Mark(question.standby.peer, c.firstID+uint32(len(c.questions)))
 		c.questions = append(c.questions, question)
 	}
 }
@@ -107,23 +109,21 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 	batch.Append(&answer)
 }
 
-// handleCheckStandby asks the first live standby of a holder's volume, or the first few.
+// handleCheckStandby asks the first live standby of a holder's volume, or all of them. Any number may have crashed
+// since their last heartbeats.
 func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
-	maxCount, isBroadcast := 1, request.Flags.Has(wire.FlagAll)
-	if isBroadcast {
-		maxCount = maxCheckedStandbys
-	}
+	isBroadcast := request.Flags.Has(wire.FlagAll)
 	e.store.load(&request.Key, &e.record)
 	askedCount := 0
 	for _, candidate := range e.promiser.sortWaiters(now, &e.record, &vacancy{}) {
 		s := e.waiters.getSession(candidate.id)
 		isSelected := len(request.Data) == 0 || string(request.Data) == s.name
-		if isSelected && s != e.sender && candidate.tier != tierSilent && askedCount < maxCount {
-			askedCount++
+		if isSelected && s != e.sender && candidate.tier != tierSilent && (isBroadcast || askedCount == 0) {
 			e.checker.ask(standbyQuestion{
 				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now,
-				isBroadcast: isBroadcast, isFallback: askedCount > 1,
-			})
+				isBroadcast: isBroadcast, isFallback: askedCount > 0,
+			}, askedCount)
+			askedCount++
 		}
 	}
 	if askedCount == 0 {
