@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
@@ -19,13 +20,18 @@ func newTestWaitTable() *waitTable {
 		FindAcceptance: func(clock.Instant, *placement.VolumeKey) (Acceptance, bool) { return Acceptance{}, false },
 		IsBacklogged:   func(clock.Instant, paxoslease.Owner) bool { return false },
 	}
-	return newWaitTable(channel.New(channel.Config{Layer: wire.LayerLookup, SlotCount: serverSlotCount}), config)
+	table := newWaitTable(channel.New(channel.Config{
+		Endpoint: wire.NewEndpoint(wire.Identity{}, keyring.Generate(placement.ClusterID{1}), discardingSender{}),
+		Layer:    wire.LayerLookup, SlotCount: serverSlotCount, CompleteHeader: func(clock.Instant, *channel.Peer, *wire.Header) {},
+	}), config)
+	table.lifetime = placement.DefaultRenewInterval
+	return table
 }
 
-func findOrAddNumberedClient(table *waitTable, number uint64) *waitingClient {
-	var header wire.Header
+func findOrAddNumberedClient(table *waitTable, now clock.Instant, number uint64) *waitingClient {
+	header := wire.Header{SentAt: now}
 	binary.LittleEndian.PutUint64(header.Sender[:], number)
-	return table.findOrAddClient(netip.AddrPort{}, &header)
+	return table.findOrAddClient(now, netip.AddrPort{}, &header)
 }
 
 // A read-only credential can invent any number of nodes.
@@ -34,10 +40,10 @@ func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
 	for index := range uint64(maxWaitingClients) {
 		var key placement.VolumeKey
 		binary.LittleEndian.PutUint64(key[:], index)
-		table.add(findOrAddNumberedClient(table, index), &key, 2, false)
+		table.add(1, findOrAddNumberedClient(table, 1, index), &key, 2, false)
 		table.observeChange(1, &key, 0, false)
 	}
-	if findOrAddNumberedClient(table, maxWaitingClients) != nil {
+	if findOrAddNumberedClient(table, 1, maxWaitingClients) != nil {
 		t.Errorf("the table took a client beyond the limit of %d", maxWaitingClients)
 	}
 	table.queuePushes(1)
@@ -52,13 +58,58 @@ func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
 	}
 }
 
-func TestFullWaitTableRefusesKnownClient(t *testing.T) {
+// Bug 1161.
+func TestFullWaitTableRefusesOnlyNewWaits(t *testing.T) {
 	table := newTestWaitTable()
 	table.waitCount = maxWaits - 1
-	table.add(findOrAddNumberedClient(table, 0), &placement.VolumeKey{}, 1, false)
-	if findOrAddNumberedClient(table, 0) != nil {
+	v := table.add(1, findOrAddNumberedClient(table, 1, 0), &placement.VolumeKey{}, 2, false)
+	client := findOrAddNumberedClient(table, 1, 0)
+	if client == nil || table.add(1, client, &v.key, 3, false) != v || v.waits[0].expiresAt != 3 {
+		t.Fatalf("the wait expires at %d after its renewal, expected 3", v.waits[0].expiresAt)
+	}
+	if table.add(1, client, &placement.VolumeKey{1}, 3, false) != nil || findOrAddNumberedClient(table, 1, 1) != nil {
 		t.Errorf("the table has room for a wait beyond the limit of %d", maxWaits)
 	}
+}
+
+// Bug 1161.
+func TestHalfFullWaitTableEvictsSilentClient(t *testing.T) {
+	for _, otherCount := range []int{maxWaits/2 - 2, maxWaits / 2} {
+		table := newTestWaitTable()
+		table.waitCount = otherCount
+		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &placement.VolumeKey{}, false)
+		incarnation := table.getIncarnation(&wire.Header{})
+		now := runWaitTable(table, 3*table.lifetime)
+		isEvicted, isExpected := table.waitCount == otherCount, otherCount == maxWaits/2
+		findOrAddNumberedClient(table, now, 0)
+		if hasChanged := table.getIncarnation(&wire.Header{}) != incarnation; isEvicted != isExpected || hasChanged != isExpected {
+			t.Errorf("%d other waits: isEvicted = %t and hasChanged = %t, expected %t", otherCount, isEvicted, hasChanged, isExpected)
+		}
+	}
+}
+
+// Bug 1161: at one step per timing.SweepInterval, the removal would take 32 s.
+func TestWaitsOfEvictedClientAreRemovedPromptly(t *testing.T) {
+	table := newTestWaitTable()
+	table.waitCount = maxWaits / 2
+	for index := range uint64(36 * minSweptCount) {
+		var key placement.VolumeKey
+		binary.LittleEndian.PutUint64(key[:], index)
+		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &key, false)
+	}
+	runWaitTable(table, 4*table.lifetime)
+	if count := table.waitCount - maxWaits/2; count != 0 || table.evictedWaitCount != 0 {
+		t.Errorf("%d waits remain and evictedWaitCount = %d, expected 0 each", count, table.evictedWaitCount)
+	}
+}
+
+// runWaitTable advances table from instant 1 on, and returns the end.
+func runWaitTable(table *waitTable, duration time.Duration) (now clock.Instant) {
+	for now = 1; now < clock.Instant(duration); now = now.Add(time.Millisecond) {
+		table.advance(now)
+		table.channel.Advance(now)
+	}
+	return now
 }
 
 // A read-only credential can ask from any number of nodes, and repeat a datagram.
@@ -95,13 +146,19 @@ type discardingSender struct{}
 
 func (discardingSender) Send(transport.Class, netip.AddrPort, []byte) {}
 
-func TestFullVolumeReplacesWaitThatExpiresFirst(t *testing.T) {
+// Bug 1160: the wait of client 0 expires first.
+func TestFullVolumeReplacesWaitOfLongestSilentClient(t *testing.T) {
 	table := newTestWaitTable()
 	var v *awaitedVolume
 	for index := range uint64(2 * maxWaitsPerVolume) {
-		v = table.add(findOrAddNumberedClient(table, index), &placement.VolumeKey{}, clock.Instant(index), false)
+		now := clock.Instant(1 + index)
+		findOrAddNumberedClient(table, now, 0)
+		v = table.add(now, findOrAddNumberedClient(table, now, index), &placement.VolumeKey{}, now.Add(time.Second), false)
 	}
-	if len(v.waits) != maxWaitsPerVolume || len(table.clients) != maxWaitsPerVolume || v.waits[0].expiresAt != maxWaitsPerVolume {
-		t.Errorf("%d waits of %d clients, of which the first expires at %d; expected %d each", len(v.waits), len(table.clients), v.waits[0].expiresAt, maxWaitsPerVolume)
+	if len(v.waits) != maxWaitsPerVolume || len(table.clients) != maxWaitsPerVolume {
+		t.Errorf("%d waits of %d clients, expected %d each", len(v.waits), len(table.clients), maxWaitsPerVolume)
+	}
+	if first, second := v.waits[0].client.aliveAt, v.waits[1].client.aliveAt; first != 2*maxWaitsPerVolume || second != maxWaitsPerVolume+2 {
+		t.Errorf("the first clients have aliveAt = %d and %d, expected %d and %d", first, second, 2*maxWaitsPerVolume, maxWaitsPerVolume+2)
 	}
 }

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -29,30 +28,28 @@ const (
 	// A sweep visits minSweptCount volumes, and one in sweptShareDivisor of all.
 	minSweptCount     = 2048
 	sweptShareDivisor = 256
+	// evictionSweepInterval applies while evicted clients have waits in a crowded table. All volumes then take at most 16 s.
+	evictionSweepInterval = timing.SweepInterval / 16
 	// standingWaitLifetime allows for one renewal that does not arrive.
 	standingWaitLifetime = 2*timing.WaitRenewInterval + time.Minute
 )
-
-// clientID names a client. The holder of a credential cannot act for a node with another.
-type clientID struct {
-	node               wire.NodeID
-	readerID, serverID uint64
-}
-
-func getClientID(header *wire.Header) clientID {
-	return clientID{wire.GetNodeID(header.Sender), header.ReaderID, header.ServerID}
-}
 
 // waitTable pushes the changes of a record to the clients that wait for them at this acceptor (N5).
 type waitTable struct {
 	config    *ServerConfig
 	channel   *channel.Channel
 	sendQueue *channel.SendQueue
+	// probeQueue has only handle 0.
+	probeQueue *channel.SendQueue
 	// lifetime is how long a push is retransmitted, and how long a query's wait outlasts the record.
 	lifetime  time.Duration
 	volumes   slab.Keyed[placement.VolumeKey, awaitedVolume]
 	clients   map[clientID]*waitingClient
 	waitCount int
+	// evictionCount counts the clients that have not acknowledged a probe.
+	evictionCount uint64
+	// evictedWaitCount counts their waits that have yet to be removed.
+	evictedWaitCount int
 	// changed holds the volumes whose pushes are queued at pushAt, and postponed those that wait for the following time.
 	changed, postponed []*awaitedVolume
 	pushAt, sweepAt    clock.Instant
@@ -78,17 +75,14 @@ type wait struct {
 	isStanding bool
 }
 
-type waitingClient struct {
-	peer      *channel.Peer
-	owner     paxoslease.Owner
-	waitCount int
-}
+func (w wait) hasEnded(now clock.Instant) bool { return now >= w.expiresAt || w.client.isEvicted }
 
 func newWaitTable(sender *channel.Channel, config *ServerConfig) *waitTable {
 	t := &waitTable{config: config, channel: sender, clients: map[clientID]*waitingClient{}}
 	t.resetVolumes()
 	t.sendQueue = sender.AddSendQueue(channel.PriorityLow, transport.ClassLookup, t.encodePush)
 	t.sendQueue.IsExpiring = isAlwaysExpiring
+	t.probeQueue = sender.AddSendQueue(channel.PriorityLower, transport.ClassLookup, t.encodeProbe)
 	return t
 }
 
@@ -103,39 +97,25 @@ func (v *awaitedVolume) findWait(peer *channel.Peer) int {
 	return slices.IndexFunc(v.waits, func(w wait) bool { return w.client.peer == peer })
 }
 
-// findOrAddClient returns the sender of header, or nil if there is no room for another of its waits.
-func (t *waitTable) findOrAddClient(from netip.AddrPort, header *wire.Header) *waitingClient {
-	id := getClientID(header)
-	client := t.clients[id]
-	if t.waitCount == maxWaits || (client == nil && len(t.clients) == maxWaitingClients) {
+// add makes client wait for key until at least expiresAt. It returns nil if that would exceed maxWaits.
+func (t *waitTable) add(now clock.Instant, client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant, isStanding bool) *awaitedVolume {
+	v := t.volumes.Find(*key)
+	if v != nil {
+		if index := v.findWait(client.peer); index >= 0 {
+			v.waits[index].expiresAt = max(v.waits[index].expiresAt, expiresAt)
+			v.waits[index].isStanding = isStanding
+			return v
+		}
+	}
+	if t.waitCount == maxWaits {
 		return nil
 	}
-	if client == nil {
-		client = &waitingClient{peer: t.channel.NewPeer(wire.Contact{Node: id.node, Address: from, ServerID: id.serverID}), owner: header.Sender}
-		client.peer.ReaderID = id.readerID
-		t.clients[id] = client
-	}
-	if client.peer.ObserveSource(from, header.SentAt) {
-		t.channel.ObserveAlive(client.peer)
-	}
-	return client
-}
-
-// add makes client wait for key until at least expiresAt. In a full volume, it replaces the wait that expires first.
-func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant, isStanding bool) *awaitedVolume {
-	v := t.volumes.Find(*key)
 	if v == nil {
 		v = &awaitedVolume{key: *key}
 		v.handle = t.volumes.Add(v)
 	}
-	if index := v.findWait(client.peer); index >= 0 {
-		v.waits[index].expiresAt = max(v.waits[index].expiresAt, expiresAt)
-		v.waits[index].isStanding = isStanding
-		return v
-	}
-	if len(v.waits) == maxWaitsPerVolume {
-		first := slices.MinFunc(v.waits, func(a, b wait) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
-		t.removeWaits(v, func(w wait) bool { return w == first })
+	if len(v.waits) >= maxWaitsPerVolume/2 {
+		t.freeWaits(now, v)
 	}
 	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt, isStanding: isStanding})
 	client.waitCount++
@@ -143,10 +123,20 @@ func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expires
 	return v
 }
 
+// freeWaits leaves room for one wait in v. If all are in use, it removes that of the client that has been silent longest.
+// The probes keep the silence of running clients short.
+func (t *waitTable) freeWaits(now clock.Instant, v *awaitedVolume) {
+	t.removeEndedWaits(now, v)
+	t.probeSilentClients(now, v)
+	if len(v.waits) == maxWaitsPerVolume {
+		oldest := slices.MinFunc(v.waits, func(a, b wait) int { return cmp.Compare(a.client.aliveAt, b.client.aliveAt) })
+		t.removeWaits(v, func(w wait) bool { return w == oldest })
+	}
+}
+
 // addStanding adds a standing wait, and pushes the current acceptance if isOutdated.
 func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *placement.VolumeKey, isOutdated bool) {
-	v := t.add(client, key, now.Add(standingWaitLifetime), true)
-	if isOutdated {
+	if v := t.add(now, client, key, now.Add(standingWaitLifetime), true); v != nil && isOutdated {
 		v.changedAt = now
 		t.sendQueue.Mark(client.peer, v.handle)
 	}
@@ -164,18 +154,9 @@ func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, r
 		t.changed = append(t.changed, v)
 		for index := range v.waits {
 			if w := &v.waits[index]; !isRenewal || !w.isStanding {
-				w.isDue = now < w.expiresAt
+				w.isDue = !w.hasEnded(now)
 			}
 		}
-	}
-}
-
-func (t *waitTable) observeAck(now clock.Instant, header *wire.Header) {
-	if header.Ack.Packet == 0 {
-		return
-	}
-	if client := t.clients[getClientID(header)]; client != nil {
-		t.channel.ObserveAck(now, client.peer, header.Ack)
 	}
 }
 
@@ -249,22 +230,36 @@ func (t *waitTable) queueVolume(now clock.Instant, v *awaitedVolume) (isComplete
 	return !slices.ContainsFunc(v.waits, func(w wait) bool { return w.isDue })
 }
 
-// sweep removes the expired waits of the next volumes.
+// sweep removes the ended waits of the next volumes. In a crowded table, it also probes their clients.
 func (t *waitTable) sweep(now clock.Instant) {
 	t.sweepAt = now.Add(timing.SweepInterval)
 	handleCount := t.volumes.CountHandles()
 	for range min(handleCount, minSweptCount+handleCount/sweptShareDivisor) {
 		t.sweptHandle = (t.sweptHandle + 1) % handleCount
 		if v := t.volumes.FindByHandle(uint32(t.sweptHandle)); v != nil {
-			t.removeWaits(v, func(w wait) bool { return now >= w.expiresAt })
+			t.removeEndedWaits(now, v)
+			if t.isCrowded() {
+				t.probeSilentClients(now, v)
+			}
 			if len(v.waits) == 0 {
 				t.volumes.Remove(v)
 			}
 		}
 	}
+	if t.evictedWaitCount > 0 && t.isCrowded() {
+		t.sweepAt = now.Add(evictionSweepInterval)
+	}
 	if t.waitCount == 0 {
 		t.resetVolumes() // This frees the memory of the index.
 	}
+}
+
+func (t *waitTable) isCrowded() bool {
+	return t.waitCount >= maxWaits/2 || len(t.clients) >= maxWaitingClients/2
+}
+
+func (t *waitTable) removeEndedWaits(now clock.Instant, v *awaitedVolume) {
+	t.removeWaits(v, func(w wait) bool { return w.hasEnded(now) })
 }
 
 func (t *waitTable) removeWaits(v *awaitedVolume, shouldRemove func(wait) bool) {
@@ -274,13 +269,4 @@ func (t *waitTable) removeWaits(v *awaitedVolume, shouldRemove func(wait) bool) 
 		}
 	}
 	v.waits = slices.DeleteFunc(v.waits, shouldRemove)
-}
-
-func (t *waitTable) releaseClient(client *waitingClient) {
-	t.waitCount--
-	client.waitCount--
-	if client.waitCount == 0 {
-		t.channel.Cancel(client.peer)
-		delete(t.clients, clientID{client.peer.Node, client.peer.ReaderID, client.peer.ServerID})
-	}
 }
