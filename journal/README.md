@@ -11,6 +11,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [The failures without a bug file](checks/known-failures.md) are each assigned, and [the checks' excuses](decisions/narrower-excuses.md) are narrower.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
+[The check of the limits](checks/limits-under-crash-loops.md) lists what crash loops do to each bounded table.
 
 ## Decisions
 
@@ -451,7 +452,8 @@ the history of expirations.
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
-  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md)
+  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),
+  [1160](bugs/fixed/bug-1160-exited-watchers-displace-live-watch.md), [1161](bugs/fixed/bug-1161-exited-watchers-fill-wait-table.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
