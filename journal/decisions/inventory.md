@@ -38,7 +38,8 @@ The price is that `status` no longer names the server that last held a frozen vo
 ## The periodic check
 
 Inside an acceptor, a check of 2 million volumes would take seconds of CPU and hundreds of MiB from the lease path. With a collector in the controller alone, the status
-page would never have a result. So the controller checks, and sends the counts with their age to the acceptors, which drop them after 90 s.
+page would never have a result. So the controller checks, and sends the counts with their age to the acceptors, which drop them after 90 s plus three
+times the duration of the check ([bug 1132](../bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md)).
 
 ## Deletion
 

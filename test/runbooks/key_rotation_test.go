@@ -192,6 +192,19 @@ func TestKeyRotationFindsOmittedServerWithMembersKeyring(t *testing.T) {
 	l.requireNoLeaseLost()
 }
 
+// Bug 1130. The process of s2 reads a file that the rotation does not edit, as it would through a bind mount.
+func TestKeyRotationFindsListedServerWithStaleKeyFile(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	l := f.startLoad("p0/r0")
+	f.runScript(`mkdir hosts/copy; cp hosts/s2/credential.yaml hosts/copy`)
+	f.runVolease(1, "the servers s2 do not accept the new key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "copy", "v1")
+	if id := f.loadKeyring("hosts", "v1", "reader.yaml").PrimaryID; id != 1 {
+		t.Fatalf("v1 sends with key %d, which s2 lacks", id)
+	}
+	l.requireNoLeaseLost()
+}
+
 // Seven refused attempts have filled the files of the listed hosts. v1 still sends with key 1.
 func TestKeyRotationWithFullFilesKeepsKeyOfOmittedNode(t *testing.T) {
 	t.Parallel()

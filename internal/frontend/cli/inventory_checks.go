@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,14 +30,19 @@ func runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
 	var history inventory.FindingHistory
 	for ctx := command.Context(); ctx.Err() == nil; {
 		startedAt := time.Now()
-		if err := publishInventoryCheck(command, &history); err == nil || errors.Is(err, context.Canceled) {
+		err := publishInventoryCheck(command, &history)
+		if err == nil || errors.Is(err, context.Canceled) {
 			lastFailure = ""
 		} else if err.Error() != lastFailure {
 			lastFailure = err.Error()
 			logger.Log(ctx, selectCheckLogLevel(err), "volumes without a primary are not checked", "reason", err)
 		}
+		pause := min(checkPauseFactor*time.Since(startedAt), maxCheckPause)
+		if err == nil {
+			pause = history.LimitPause(time.Now(), pause)
+		}
 		select {
-		case <-time.After(min(max(checkPauseFactor*time.Since(startedAt), minCheckPause), maxCheckPause)):
+		case <-time.After(max(pause, minCheckPause)):
 		case <-ctx.Done():
 		}
 	}
@@ -66,10 +73,18 @@ func publishInventoryCheck(command *cobra.Command, history *inventory.FindingHis
 		return err
 	}
 	frozenCount := history.CountFrozen(startedAt, report.Findings)
-	// An acceptor that misses the result reports none once its previous one is too old.
-	control.CallEach(view.m.Acceptors, func(member placement.Acceptor) (struct{}, error) {
-		check := control.InventoryCheck{InventorySummary: report.InventorySummary, Host: host, FrozenCount: &frozenCount, Age: time.Since(startedAt)}
-		return struct{}{}, view.client.PublishInventoryCheck(command.Context(), member, check)
+	check := control.InventoryCheck{InventorySummary: report.InventorySummary, Host: host, FrozenCount: &frozenCount, Duration: time.Since(startedAt)}
+	if check.Age = check.Duration; check.IsExpired() {
+		return fmt.Errorf("the check of %d volumes took %v, so its result has expired", check.VolumeCount, check.Duration.Round(time.Second))
+	}
+	// An acceptor that misses the result reports none once its previous one has expired.
+	results := control.CallEach(view.m.Acceptors, func(member placement.Acceptor) (struct{}, error) {
+		current := check
+		current.Age = time.Since(startedAt)
+		return struct{}{}, view.client.PublishInventoryCheck(command.Context(), member, current)
 	})
-	return nil
+	if slices.ContainsFunc(results, func(result control.Result[struct{}]) bool { return result.Err == nil }) {
+		return nil
+	}
+	return fmt.Errorf("no acceptor has received the result: %w", results[0].Err)
 }

@@ -32,3 +32,19 @@ func TestUncheckedVolumeIsNotFrozen(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1133. Each check takes 5 s, and is followed by a pause of at most 30 s.
+func TestCheckStartsWhenFirstVolumeBecomesFrozen(t *testing.T) {
+	file := newFile(t)
+	var history FindingHistory
+	var findings []Finding
+	now := time.Unix(0, 0)
+	for _, expected := range []int64{35, 45, 80, 115} {
+		findings = append(findings, Finding{generateID(t, file, "disk"), StateFree})
+		history.CountFrozen(now, findings)
+		now = now.Add(5 * time.Second)
+		if now = now.Add(history.LimitPause(now, 30*time.Second)); now.Unix() != expected {
+			t.Fatalf("the next check starts at %d s, expected %d s", now.Unix(), expected)
+		}
+	}
+}

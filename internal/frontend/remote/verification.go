@@ -150,13 +150,14 @@ func (r *RotationRun) checkKeyIsAccepted(ctx context.Context, survey control.Sur
 	if time.Since(editedAt) < reloadDelay {
 		return errors.New("some nodes may not have read their key files")
 	}
-	if err != nil || len(omittedNames) == 0 {
+	if err != nil || len(serverNames) == 0 {
 		return err
 	}
-	// No file tells the name of a server with the members' keyring, so only the running process can.
-	omittedNames, err = control.Client{Keyring: r.NewKeyring}.SelectServersWithoutKey(ctx, survey, omittedNames, r.currentKeyring)
-	if len(omittedNames) > 0 {
-		return fmt.Errorf("the servers %s do not accept the new key; list their hosts, and read their logs", control.JoinLimited(omittedNames))
+	// An edited file is no evidence: a process may read a copy or a bind mount of the replaced inode, or lack the permission.
+	pendingNames, err := control.Client{Keyring: r.NewKeyring}.SelectServersWithoutKey(ctx, survey, serverNames, r.currentKeyring)
+	if len(pendingNames) > 0 {
+		return fmt.Errorf("the servers %s do not accept the new key; list their hosts, read their logs, "+
+			"and check that they read the key file itself, not a copy or a bind mount of it", control.JoinLimited(pendingNames))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,7 +14,21 @@ type route struct{ from, target placement.CellID }
 
 // DeclareMoves commits that volumes, which are results of Map.Resolve, are to be near replicaLocations. Step then moves them.
 func (c *Controller) DeclareMoves(volumes []placement.VolumeRef, replicaLocations []string) error {
-	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) { return m.DeriveMoved(volumes, replicaLocations) })
+	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) { return deriveMoves(m, volumes, replicaLocations) })
+}
+
+// deriveMoves is Map.DeriveMoved, but refuses a move for which the map can never have a transit cell.
+func deriveMoves(m *placement.Map, volumes []placement.VolumeRef, replicaLocations []string) (*placement.Map, error) {
+	next, err := m.DeriveMoved(volumes, replicaLocations)
+	if err != nil || len(m.Cells) < placement.MaxCellCount || len(m.Forwarding.TransitTargets) > 0 {
+		return next, err
+	}
+	for _, volume := range volumes {
+		if !consensus.HaveSameMembers(m.Cells[next.FindCell(volume)].Members, m.Cells[next.FindTarget(volume)].Members) {
+			return nil, fmt.Errorf("the move needs a transit cell, but the map has the maximum of %d cells", placement.MaxCellCount)
+		}
+	}
+	return next, nil
 }
 
 // rebindVolumes gives each moving volume to its target if that has the members of its cell. Otherwise it gives it to a
@@ -36,6 +51,10 @@ func (s *step) rebindVolumes() (*change, error) {
 		case s.mayRebind(r.from):
 			splits = append(splits, r)
 		}
+	}
+	if len(splits) > 0 {
+		// The other routes wait for a transit cell to become idle. The plan includes the cells of pods that are yet to be added.
+		splits = splits[:min(len(splits), len(s.m.FindIdleTransitCells())+placement.MaxCellCount-len(s.plan.Cells))]
 	}
 	if len(nextCells)+len(splits) == 0 {
 		return nil, nil

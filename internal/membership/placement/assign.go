@@ -207,21 +207,35 @@ func (a *assigner) improveCells() bool {
 // at least two fewer cells, and reports whether it moved any. The largest differences go
 // first, so that no membership moves twice, and cells that change anyway go before others.
 func (a *assigner) balanceLoad() bool {
-	maxCellCount := 0
-	for _, c := range a.candidates {
-		maxCellCount = max(maxCellCount, slices.Max(c.homeCellCounts[:]))
-	}
 	hasMoved := false
-	for cellCount := maxCellCount; cellCount >= 2; cellCount-- {
+	for cellCount := a.findLoadBelow(math.MaxInt); cellCount >= 2; {
+		hasPassMoved := false
 		for _, isChanged := range []bool{true, false} {
 			for _, cell := range a.cells {
 				if cell.isChanged == isChanged && cell.relieveMembers(cellCount) {
-					hasMoved = true
+					hasPassMoved = true
 				}
 			}
 		}
+		if hasPassMoved {
+			hasMoved, cellCount = true, cellCount-1
+		} else {
+			cellCount = a.findLoadBelow(cellCount) // The passes in between would examine the same members in the same state.
+		}
 	}
 	return hasMoved
+}
+
+// findLoadBelow returns the highest element of any homeCellCounts that is below limit, or 0.
+func (a *assigner) findLoadBelow(limit int) (highest int) {
+	for _, c := range a.candidates {
+		for _, cellCount := range c.homeCellCounts {
+			if cellCount < limit {
+				highest = max(highest, cellCount)
+			}
+		}
+	}
+	return highest
 }
 
 // From minTolerantCellCount cells on, a current member only yields to an acceptor that is in three fewer. The controller
@@ -237,7 +251,6 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 		if member.homeCellCounts[c.kind] < minCellCount || !c.isInHome(member) {
 			continue
 		}
-		currentCost, _ := c.computeCost(member, member)
 		var best *candidate
 		cellCountLimit := member.homeCellCounts[c.kind] - 1
 		if cellCountLimit >= minTolerantCellCount && slices.Contains(c.currentMembers, member.id) {
@@ -247,8 +260,10 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 			if other.homeCellCounts[c.kind] >= cellCountLimit {
 				continue
 			}
-			if otherCost, isAllowed := c.computeCost(other, member); isAllowed && otherCost <= currentCost {
-				best, cellCountLimit = other, other.homeCellCounts[c.kind]
+			if otherCost, isAllowed := c.computeCost(other, member); isAllowed {
+				if currentCost, _ := c.computeCost(member, member); otherCost <= currentCost {
+					best, cellCountLimit = other, other.homeCellCounts[c.kind]
+				}
 			}
 		}
 		if best != nil {

@@ -251,3 +251,26 @@ func BenchmarkBuildMap(b *testing.B) {
 		})
 	}
 }
+
+// Bug 1134.
+func BenchmarkPlanWithManyCells(b *testing.B) {
+	var topology Topology
+	for index := range 10 {
+		addAcceptors(&topology, fmt.Sprintf("p%d/r%d", index/5, index%5), 1)
+	}
+	topology.CellsPerPod, topology.CellsPerPodPair = MaxCellsPerHome, MaxCellsPerHome
+	m, grown, large := mustBuildMap(b, topology), topology, newEvenTopology(13, 20)
+	addAcceptors(&grown, "p0/r5", 1)
+	large.CellsPerPodPair = 1024
+	for name, plan := range map[string]func() *Map{
+		"unchanged": func() *Map { return mustPlanMap(b, m, topology) },
+		"grown":     func() *Map { return mustPlanMap(b, m, grown) },
+		"new":       func() *Map { return mustBuildMap(b, large) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.Logf("%x", plan().ComputeHash())
+			}
+		})
+	}
+}

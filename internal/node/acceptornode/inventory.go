@@ -18,13 +18,13 @@ type inventoryChecks struct {
 	updatedAt clock.Instant
 }
 
-// updateChecks adds published, drops the checks that have reached control.MaxInventoryCheckAge, and returns the worst one or nil.
+// updateChecks adds published, drops the expired checks, and returns the worst one or nil.
 func (c *inventoryChecks) updateChecks(readClock func() clock.Instant, published ...control.InventoryCheck) *control.InventoryCheck {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := readClock()
 	for _, check := range c.ranked {
-		if check.Age += now.Sub(c.updatedAt); check.Age < control.MaxInventoryCheckAge {
+		if check.Age += now.Sub(c.updatedAt); !check.IsExpired() {
 			published = append(published, check)
 		}
 	}

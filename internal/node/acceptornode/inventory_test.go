@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -19,6 +20,22 @@ func TestInventoryCheckIsReportedUntilItsMaximumAge(t *testing.T) {
 	c.clock.advance(control.MaxInventoryCheckAge - published.Age)
 	if check := getStatus(t, node).InventoryCheck; check != nil {
 		t.Errorf("InventoryCheck = %+v at its maximum age, expected nil", check)
+	}
+}
+
+// Bug 1132.
+func TestSlowInventoryCheckIsReportedUntilNextOneEnds(t *testing.T) {
+	t.Parallel()
+	const duration, pause = 110 * time.Second, 30 * time.Second
+	var checks inventoryChecks
+	var now clock.Instant
+	readClock := func() clock.Instant { return now }
+	checks.updateChecks(readClock, control.InventoryCheck{Age: duration, Duration: duration})
+	if now = now.Add(pause + 2*duration); checks.updateChecks(readClock) == nil {
+		t.Error("the check has expired before the end of a next one that takes twice as long")
+	}
+	if now = now.Add(control.MaxInventoryCheckAge); checks.updateChecks(readClock) != nil {
+		t.Error("the check has not expired")
 	}
 }
 

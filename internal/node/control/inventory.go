@@ -15,9 +15,11 @@ import (
 const (
 	inventoryCheckPath     = "/v1/inventory-check"
 	maxInventoryPathLength = 4096
+	// maxCheckDuration limits the lifetime of a check during which its controller was paused.
+	maxCheckDuration = 10 * time.Minute
 )
 
-// MaxInventoryCheckAge is the Age at which an acceptor stops reporting an InventoryCheck.
+// MaxInventoryCheckAge is the Age at which an InventoryCheck without a Duration expires.
 const MaxInventoryCheckAge = 90 * time.Second
 
 // MinFrozenDuration is the time without a holder after which a volume counts as frozen. It allows for the start of a new volume.
@@ -53,6 +55,13 @@ type InventoryCheck struct {
 	FrozenCount *int `json:"frozen_count,omitempty"`
 	// Age is the time since the check began.
 	Age time.Duration `json:"age_ns"`
+	// Duration is the time that the check took. Older controllers omit it.
+	Duration time.Duration `json:"duration_ns,omitempty"`
+}
+
+// IsExpired reports whether acceptors drop the check. Its lifetime covers its own Duration, and a next check that takes twice as long.
+func (c InventoryCheck) IsExpired() bool {
+	return c.Age >= MaxInventoryCheckAge+3*min(c.Duration, maxCheckDuration)
 }
 
 // RankInventoryChecks returns the latest of checks for each inventory, worst first. Each controller reads its own file, and one

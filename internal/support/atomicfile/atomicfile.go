@@ -11,11 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 )
 
 // Write durably replaces the file at path with data. A new file gets the permissions mode.
-// An existing file keeps its permissions and its owner, so that a service can still read a
+// An existing file keeps its permissions, owner and extended attributes, so that a service can still read a
 // file that root has replaced. A symbolic link is followed.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) })
@@ -107,40 +106,6 @@ func writeTemporaryFile(path string, writeContent func(io.Writer) error, setAttr
 		return "", errors.Join(err, os.Remove(file.Name()))
 	}
 	return file.Name(), nil
-}
-
-// CopyAttributes gives the file at path the owner and the permissions of the file at sourcePath.
-func CopyAttributes(path, sourcePath string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return copyAttributes(file, sourcePath, 0o600)
-}
-
-func copyAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
-	replaced, err := os.Stat(replacedPath)
-	if err != nil {
-		return file.Chmod(mode)
-	}
-	return copyOwnerAndMode(file, replaced)
-}
-
-func copyOwnerAndMode(file *os.File, replaced fs.FileInfo) error {
-	created, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	owner := replaced.Sys().(*syscall.Stat_t)
-	creator := created.Sys().(*syscall.Stat_t)
-	// A system call filter may deny even a chown that changes nothing.
-	if owner.Uid != creator.Uid || owner.Gid != creator.Gid {
-		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
-			return err
-		}
-	}
-	return file.Chmod(replaced.Mode().Perm())
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

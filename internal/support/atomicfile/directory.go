@@ -51,7 +51,8 @@ func copyAttributesInDirectory(file, directory *os.File, replacedName string, mo
 	if replaced, err := OpenInDirectory(directory, replacedName, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
 		defer replaced.Close()
 		if info, err := replaced.Stat(); err == nil && info.Mode().IsRegular() {
-			return copyOwnerAndMode(file, info)
+			// fgetxattr refuses an O_PATH descriptor.
+			return copyExistingAttributes(file, fmt.Sprintf("/proc/self/fd/%d", replaced.Fd()), info)
 		}
 	}
 	return file.Chmod(mode)

@@ -12,7 +12,7 @@ import (
 // replaces the file between the last call of isOutdated and the rename. It takes no lock, so a paused process delays no
 // other: each call deletes the others' temporary files before that check, and starts again if it has lost its own.
 //
-// If this account may not keep the owner of an existing file, it becomes the owner, and mode must let the others read the file.
+// If this account cannot keep the owner or the ACL of an existing file, the file gets mode, which must let the others read it.
 func WriteSharedIf(path string, data []byte, mode fs.FileMode, isOutdated func() (bool, error)) error {
 	if isNeeded, err := isOutdated(); !isNeeded {
 		return err
@@ -22,11 +22,10 @@ func WriteSharedIf(path string, data []byte, mode fs.FileMode, isOutdated func()
 		return err
 	}
 	temporaryPath, err := writeTemporaryFile(path, newContentWriter(data), func(file *os.File) error {
-		err := copyAttributes(file, path, mode)
-		if errors.Is(err, fs.ErrPermission) {
-			err = file.Chmod(mode)
+		if copyAttributes(file, path, mode) != nil {
+			return file.Chmod(mode)
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return err

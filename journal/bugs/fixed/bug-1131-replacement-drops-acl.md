@@ -1,0 +1,15 @@
+# Bug 1131: a replaced file lost its ACL
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After `key rotate`, a daemon that read its credential through a POSIX ACL got "permission denied". The owning group got the ACL's mask.
+
+**Cause.** `atomicfile` copied only the owner and the mode.
+
+**Fix.** It copies the ACL or fails, and removes one that the new file has only inherited. It copies other extended attributes, such as the SELinux
+label, where the process may, except capabilities and integrity hashes. This covers keys, configurations, map files, the inventory and a replica's
+files. An acceptor's state files are private, and keep nothing. No host with SELinux was available.
+
+**Test.** `TestReplacementHasExtendedAttributesOfReplacedFile`.
+
+**Cost.** Four more system calls per replacement. A replica's files keep their attributes only while `/proc` is mounted.
