@@ -7,3 +7,5 @@
 - **Fix:** A member answers registrations with its incarnation. For terms that are confirmed again, a client sends each member one registration, and all only if the incarnation has changed.
 - **Test:** `TestRepeatedConfirmationsRegisterOnlyAtRestartedMember`.
 - **Cost:** One entry in the reply, which an older client ignores. A member of `d0ca6e42` tells no incarnation, and gets all registrations as before. After a restart, a client's first datagram of them goes twice.
+
+One run with the fix had about 5,000 datagrams of registrations instead of 18,000, and no second burst. Both earlier runs had one, but with less steal time and a lower CPU limit, so the comparison is weak.
