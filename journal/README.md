@@ -278,6 +278,7 @@ the history of expirations.
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
   [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
+  [1040](bugs/fixed/bug-1040-handover-waits-behind-prepares.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)
 - **A report or check of a standby was outdated, or failed needlessly:** [80](bugs/fixed/bug-80-overtaken-transfer.md),

@@ -109,7 +109,7 @@ func TestRemovingBatchingRuleFailsTrace(t *testing.T) {
 		detectByTrace("R12 propose is deferred", "TestReserveTakesNoPartInHandoverAndThenGetsTerm", "the reserve",
 			replace("engine/proposer/proposer", "stateProposing, channel.PriorityDeferred", "stateProposing, channel.PriorityLow")),
 		detectByTrace("R12 reserves promise", "TestReserveReplacesActiveMemberThatDoesNotPromise", timeout,
-			disable("engine/proposer/transitions", "v.promised != 0")),
+			replace("engine/proposer/transitions", "v.needsReserves || v.promised != 0", "v.needsReserves || false")),
 		detectByTrace("R12 reserves accept", "TestReserveReplacesActiveMemberThatDoesNotAccept", timeout,
 			replace("engine/proposer/transitions", "p.requester.useReserves(v)", "")),
 		detectByTrace("R12 active members change", "TestSilentMemberLeavesActiveMajority", timeout,

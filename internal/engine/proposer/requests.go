@@ -22,6 +22,8 @@ type requester struct {
 	counters *counterSource
 	// sendQueues is indexed by state.
 	sendQueues [stateHolding + 1]*channel.SendQueue
+	// handoverQueue has the prepares that ask for the missing promises after a release. P5 leaves them no time behind a mass change.
+	handoverQueue *channel.SendQueue
 	// deferredQueue takes a ballot to the members in reserve, at the latest with the next heartbeat.
 	deferredQueue *channel.SendQueue
 }

@@ -258,6 +258,9 @@ func (p *Proposer) reevaluateWait(now clock.Instant, v *volume) {
 	} else if !v.isQueued {
 		v.needsReserves = v.needsReserves || v.promised != 0
 		p.requester.send(v, allIndexes)
+		if v.promised != 0 && v.tombstones.hasReleasedTerm() && p.channel.IsLoaded(now) {
+			v.cell.Mark(p.requester.handoverQueue, ^v.promised, v.getHandle())
+		}
 	}
 }
 

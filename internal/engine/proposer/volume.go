@@ -229,6 +229,11 @@ func (l *tombstoneList) covers(ballot paxoslease.Ballot) bool {
 	return l != nil && slices.ContainsFunc(l.known, func(r releasedBallot) bool { return r.ballot.Covers(ballot) })
 }
 
+// hasReleasedTerm reports whether a holder is known to have released its term. l may be nil.
+func (l *tombstoneList) hasReleasedTerm() bool {
+	return l != nil && slices.ContainsFunc(l.known, func(r releasedBallot) bool { return r.flags.Has(wire.FlagTerm) })
+}
+
 // add reports whether released is news.
 func (l *tombstoneList) add(released releasedBallot) bool {
 	if l.covers(released.ballot) {
