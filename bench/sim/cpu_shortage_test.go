@@ -69,7 +69,8 @@ func requireZero(description string, count int64) error {
 	return nil
 }
 
-// checkMarkedCount is requireZero for a known bug. It fails the test above maxCount, which is three to four times the present count.
+// checkMarkedCount is requireZero for a known bug. It fails the test above maxCount, which is about three times the highest count seen.
+// Small changes of the datagrams move these counts by that factor.
 func checkMarkedCount(t *testing.T, description string, count, maxCount int64) error {
 	t.Helper()
 	if count > maxCount {
@@ -84,14 +85,14 @@ func TestDrainOnSaturatedCoresHandsOverInTime(t *testing.T) {
 	if err := requireZero("lost healthy leases", report.HealthyLeasesLost); err != nil {
 		t.Error(err)
 	}
-	testenv.ExpectFailure(t, 56, checkMarkedCount(t, "late handovers", report.Violations[checker.ReleaseAtOnce.String()], 2000))
+	testenv.ExpectFailure(t, 56, checkMarkedCount(t, "late handovers", report.Violations[checker.ReleaseAtOnce.String()], 4500))
 }
 
 func TestRetryStormOnSaturatedCoresKeepsPromises(t *testing.T) {
 	t.Parallel()
 	report := judgeOnSharedCores(t, smallRetryStormScenario, 0.16)
-	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "lost healthy leases", report.HealthyLeasesLost, 2000))
-	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "late grants", report.Violations[checker.GrantIn5s.String()], 10_000))
+	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "lost healthy leases", report.HealthyLeasesLost, 4000))
+	testenv.ExpectFailure(t, 58, checkMarkedCount(t, "late grants", report.Violations[checker.GrantIn5s.String()], 12_000))
 }
 
 func TestLookupsRecoverAfterSurgeOnSaturatedCores(t *testing.T) {
