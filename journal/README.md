@@ -278,6 +278,7 @@ the history of expirations.
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
   [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
+  [1040](bugs/fixed/bug-1040-handover-waits-behind-prepares.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)
 - **A report or check of a standby was outdated, or failed needlessly:** [80](bugs/fixed/bug-80-overtaken-transfer.md),
@@ -459,7 +460,8 @@ the history of expirations.
   [728](bugs/fixed/bug-728-connection-limit-costs-leases.md), [729](bugs/fixed/bug-729-restarted-client-is-refused.md),
   [730](bugs/fixed/bug-730-slow-and-hung-disks.md),
   [886](bugs/fixed/bug-886-slow-peer-delays-first-vote.md), [887](bugs/fixed/bug-887-crashed-waiters-delay-takeover.md),
-  [888](bugs/fixed/bug-888-crash-loops-change-monitors.md), [889](bugs/fixed/bug-889-start-hides-mass-silence.md)
+  [888](bugs/fixed/bug-888-crash-loops-change-monitors.md), [889](bugs/fixed/bug-889-start-hides-mass-silence.md),
+  [1150](bugs/fixed/bug-1150-looping-acceptor-is-never-replaced.md), [1151](bugs/fixed/bug-1151-crashed-waiters-hide-standby.md)
 - **A call or a command did not end, could not be repeated, or kept an old setting:**
   [762](bugs/fixed/bug-762-interrupted-creation.md), [764](bugs/fixed/bug-764-outdated-rank.md),
   [770](bugs/fixed/bug-770-request-recipe-hangs.md), [771](bugs/fixed/bug-771-release-exited-never-returns.md),
