@@ -60,3 +60,21 @@ In the failed run, other work left the unlimited CPUs only 5 to 12% idle; the ot
 The first and the last rule then ran at the same time with four seeds, on CPUs that they swapped, each beside four busy loops on its unlimited CPUs. The first had 0, 0.6; 0, 0.6; 0, 0.6 and 0, 0.8.
 The last had **176**, 2.4; 0, 0.6; **1,636**, 1.0 and 0, **17.9**. A lost lease is worse than a late watch, so the first stays for the questions to known holders,
 which are all that these servers ask. The last applies to the search for a new holder.
+
+## After the fixes of bugs 952 and 1062
+
+`328fa89f` and `865dee53` ran alternately on an otherwise unused machine with 32 cores, with the same seeds. Each run had four fleets of 400 servers on 8 cores each. The first row is the
+CPU time that the host withheld in that minute. The limit is a multiple of the need before the trigger, so a noisy host leaves less than that multiple.
+
+| | `328fa89f` | `865dee53` |
+| --- | --- | --- |
+| CPU seconds withheld | 157; 119; 12; 8 | 42; 84; 352; 8 |
+| Starved servers, two fleets: leases lost | 4,569 and 10,710; 0; 0; 0 | 0; 0; 8,722 and 7,718; 0 |
+| Their unknown lookups (%) | 42 and 53; 9.2 and 9.2; 0.7 and 2.9; 0.7 and 0.7 | 0.9 and 0.6; 0.6 and 0.7; 43 and 41; 0.7 and 0.9 |
+| Starved acceptors: leases lost | 199,957; 0; 51,933; 48,780 | 0; 0; 0; 0 |
+| Their unknown lookups (%) | 95; 42; 75; 72 | 0.9; 0.6; 1.3; 0.7 |
+| Fast failover at 0.7 times the need: frozen volume-seconds | 142,912; 140,608; 228; 1,177 | 537; 7,991; 99,856; 1,516 |
+| Its leases lost | 9,870; 11,012; 0; 0 | 0; 2,305; 9,953; 508 |
+
+Starved acceptors still collapsed at `328fa89f`, even on a quiet host, and no longer do. Starved servers collapse with either build in its noisiest run, so these runs show no cost of the fix of 952.
+They do not rule out a small one with fast failover: in the quietest pair, only the new build lost leases.

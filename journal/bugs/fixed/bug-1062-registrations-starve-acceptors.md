@@ -8,4 +8,5 @@
 - **Test:** `TestRepeatedConfirmationsRegisterOnlyAtRestartedMember`.
 - **Cost:** One entry in the reply, which an older client ignores. A member of `d0ca6e42` tells no incarnation, and gets all registrations as before. After a restart, a client's first datagram of them goes twice.
 
-One run with the fix had about 5,000 datagrams of registrations instead of 18,000, and no second burst. Both earlier runs had one, but with less steal time and a lower CPU limit, so the comparison is weak.
+A run with the fix had about 5,000 datagrams of registrations instead of 18,000. In [four alternating pairs](../../decisions/load-shedding.md#after-the-fixes-of-bugs-952-and-1062),
+the old build lost up to all 200,000 leases, and the new one none.

@@ -9,5 +9,5 @@
   The search for a new holder yields only after a lease backlog, or a long or frequent stall. The first reproduction then had 0 late reports instead of 1,838, and 0 unknown instead of 1,363.
 - **Tests:** `TestOnlyFrequentShortStallsProlongYielding` and `TestRareStallsDelayQuestionsToKnownHolders`.
 - **Cost:** In that state, those searches share the queues of the lookup calls.
-- **Not confirmed:** One pair of runs with starved servers, at half the fleet's size and with about 50% steal time, lost 1,348 leases with this fix and none before it. By reasoning the fix
-  changes no request there until a holder changes. Runs on a quiet host must settle that.
+- **Starved servers:** One pair of runs with about 50% steal time lost 1,348 leases with this fix and none before it. In [eight further pairs](../../decisions/load-shedding.md#after-the-fixes-of-bugs-952-and-1062),
+  each build lost leases only in its two runs with the most steal time.

@@ -17,3 +17,6 @@
 
 `TestRetryStormOnSaturatedCoresKeepsPromises` marks it. `TestLookupsRecoverAfterSurgeOnSaturatedCores` marks the slow recovery: on 0.16 simulated cores,
 74% of the answers outside a surge of 4 s and the following 2 s are unknown, against 0.3% without the surge. On 0.22 cores they recover in time.
+
+Starved servers have the same cycle without a surge: a missed round makes all their watchers ask them. With steal time on top of a limit of 1.5 times their need,
+two of eight fleets stayed saturated, and lost about 8,000 leases each ([the runs](../../decisions/load-shedding.md#after-the-fixes-of-bugs-952-and-1062)).
