@@ -142,7 +142,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
-  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
@@ -279,6 +278,7 @@ the history of expirations.
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
   [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
+  [1040](bugs/fixed/bug-1040-handover-waits-behind-prepares.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)
 - **A report or check of a standby was outdated, or failed needlessly:** [80](bugs/fixed/bug-80-overtaken-transfer.md),
@@ -446,6 +446,9 @@ the history of expirations.
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)
+- **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md), [1133](bugs/fixed/bug-1133-frozen-count-waits-for-pause.md),
+  [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
