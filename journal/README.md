@@ -11,6 +11,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [The failures without a bug file](checks/known-failures.md) are each assigned, and [the checks' excuses](decisions/narrower-excuses.md) are narrower.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
+[The check of the limits](checks/limits-under-crash-loops.md) lists what crash loops do to each bounded table.
 
 ## Decisions
 
@@ -141,7 +142,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
-  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
@@ -278,6 +278,7 @@ the history of expirations.
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
   [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
+  [1040](bugs/fixed/bug-1040-handover-waits-behind-prepares.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)
 - **A report or check of a standby was outdated, or failed needlessly:** [80](bugs/fixed/bug-80-overtaken-transfer.md),
@@ -447,13 +448,17 @@ the history of expirations.
   [1182](bugs/fixed/bug-1182-full-agent-exits-late.md), [1183](bugs/fixed/bug-1183-json-response-exceeds-limit.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)
+- **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md), [1133](bugs/fixed/bug-1133-frozen-count-waits-for-pause.md),
+  [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
-  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md)
+  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),
+  [1160](bugs/fixed/bug-1160-exited-watchers-displace-live-watch.md), [1161](bugs/fixed/bug-1161-exited-watchers-fill-wait-table.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
@@ -462,7 +467,7 @@ the history of expirations.
   [730](bugs/fixed/bug-730-slow-and-hung-disks.md),
   [886](bugs/fixed/bug-886-slow-peer-delays-first-vote.md), [887](bugs/fixed/bug-887-crashed-waiters-delay-takeover.md),
   [888](bugs/fixed/bug-888-crash-loops-change-monitors.md), [889](bugs/fixed/bug-889-start-hides-mass-silence.md),
-  [1150](bugs/fixed/bug-1150-looping-acceptor-is-never-replaced.md)
+  [1150](bugs/fixed/bug-1150-looping-acceptor-is-never-replaced.md), [1151](bugs/fixed/bug-1151-crashed-waiters-hide-standby.md)
 - **A call or a command did not end, could not be repeated, or kept an old setting:**
   [762](bugs/fixed/bug-762-interrupted-creation.md), [764](bugs/fixed/bug-764-outdated-rank.md),
   [770](bugs/fixed/bug-770-request-recipe-hangs.md), [771](bugs/fixed/bug-771-release-exited-never-returns.md),
