@@ -102,6 +102,7 @@ func (c *Client) newLease(ctx context.Context, id VolumeID, isTry bool, options 
 	if err != nil {
 		return nil, err
 	}
+	c.maps.hasClaims.Store(true)
 	lease := &Lease{client: c, id: id}
 	lease.claim.Volume, lease.claim.Try, lease.claim.Listener = ref, isTry, (*leaseListener)(lease)
 	for _, option := range options {

@@ -2,6 +2,7 @@ package volease
 
 import (
 	"context"
+	"encoding/hex"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -65,8 +66,13 @@ func (s *mapSource) reportVersion(ctx context.Context, seed string) {
 	current := s.getMap()
 	client := control.Client{Keyring: s.client.keys.Load(), DialContext: s.client.config.Harness.DialContext}
 	unlisted := slices.DeleteFunc(resolveSeed(ctx, seed), func(address string) bool { return mapfetch.IsListed(current, address) })
+	var hexHash string
+	if len(unlisted) > 0 && s.hasClaims.Load() {
+		hash := current.ComputeHash()
+		hexHash = hex.EncodeToString(hash[:])
+	}
 	control.CallEach(unlisted, func(address string) (struct{}, error) {
-		return struct{}{}, client.ReportVersion(ctx, address, current.Version) // A retired seed is no fault.
+		return struct{}{}, client.ReportVersion(ctx, address, current.Version, hexHash) // A retired seed is no fault.
 	})
 }
 

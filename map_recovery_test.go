@@ -73,8 +73,12 @@ func (f *replacementFixture) prepareNewTopology() placement.Topology {
 }
 
 func (f *replacementFixture) recoverWithoutSurvivor(topology placement.Topology) (operator.Result, error) {
+	return f.recoverWithTopology(f.files.Map.Acceptors, topology)
+}
+
+func (f *replacementFixture) recoverWithTopology(lostAcceptors []placement.Acceptor, topology placement.Topology) (operator.Result, error) {
 	var lost []placement.MemberID
-	for _, acceptor := range f.files.Map.Acceptors {
+	for _, acceptor := range lostAcceptors {
 		lost = append(lost, acceptor.ID)
 	}
 	return f.files.Operator.RecoverFromBackup(f.ctx, lost, func() (placement.Topology, error) { return topology, nil })
@@ -107,19 +111,69 @@ func TestRecoveryRefusesMapThatIsOlderThanServers(t *testing.T) {
 	f.requireError("Acquire", err, nil)
 }
 
-// Bug 981.
-func TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers(t *testing.T) {
-	f := newReplacementFixture(t)
-	backup := f.copyMapFile()
-	f.denyOtherServer()
-	serverMapFile := f.copyMapFile()
-	f.stopOldAcceptors()
-	f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
-	topology := f.prepareNewTopology()
-	f.startDialingAcceptors(topology.Acceptors, nil)
-	f.openServerWithSeed("s1", serverMapFile, topology.Acceptors[0])
-	_, err := f.recoverWithoutSurvivor(topology)
-	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
+// Bugs 981, 972, 1002 and 1003. The backup lacks one version, and two of its three acceptors are lost.
+func TestRecoveryNeedsConfirmationAndNoLaterVersion(t *testing.T) {
+	t.Parallel()
+	// These are the states of the third acceptor.
+	const dead, reimaged, intactWithBackup, intactWithLaterMap = "dead", "reimaged", "intact with the backup's map", "intact with the later map"
+	// These are the processes that run. A server of d0ca6e42 sends no reports, like one without seeds.
+	const (
+		none, lookup, laterReport = "no process", "a lookup client", "a later report to a replacement"
+		server, serverWithoutSeed = "a server with the backup's map", "a server without reports"
+		idleLaterServer           = "an idle server with the later map"
+	)
+	for _, test := range []struct {
+		acceptor  string
+		processes []string
+		expected  error
+	}{
+		{dead, []string{lookup, serverWithoutSeed}, operator.ErrUnconfirmedMap},
+		{dead, []string{server}, nil},
+		{dead, []string{server, idleLaterServer}, operator.ErrOutdatedMap},
+		{reimaged, []string{lookup}, operator.ErrUnconfirmedMap},
+		{reimaged, []string{serverWithoutSeed}, nil},
+		{reimaged, []string{server, laterReport}, operator.ErrOutdatedMap},
+		{intactWithBackup, []string{none}, nil},
+		{intactWithBackup, []string{laterReport}, operator.ErrOutdatedMap},
+		{intactWithLaterMap, []string{idleLaterServer}, nil},
+	} {
+		t.Run(test.acceptor+", "+strings.Join(test.processes, ", "), func(t *testing.T) {
+			f := newReplacementFixture(t)
+			backup, lost := f.copyMapFile(), f.files.Map.Acceptors
+			if test.acceptor != intactWithLaterMap {
+				f.stopNodes(f.oldNodes[2:])
+				f.oldNodes = f.oldNodes[:2]
+			}
+			later, laterMapFile := f.denyOtherServer(), f.copyMapFile()
+			f.stopOldAcceptors()
+			f.requireError("Rename", os.Rename(backup, f.files.Operator.MapFile), nil)
+			if test.acceptor == reimaged {
+				f.requireError("RemoveAll", os.RemoveAll(f.getStateDirectory(lost[2])), nil)
+			}
+			topology := f.prepareNewTopology()
+			seed := topology.Acceptors[0]
+			if test.acceptor != dead {
+				topology.Acceptors, lost = append(topology.Acceptors, lost[2]), lost[:2]
+			}
+			f.startDialingAcceptors(topology.Acceptors, nil)
+			for index, process := range test.processes {
+				switch name := fmt.Sprint("s", index); process {
+				case lookup:
+					f.openServerWithSeed(name, f.copyMapFile(), seed).LookupAsync(f.id, waitTimeout, func(volease.Holder, error) {})
+				case server:
+					f.startAcquire(f.ctx, f.openServerWithSeed(name, f.copyMapFile(), seed))
+				case serverWithoutSeed:
+					f.startAcquire(f.ctx, f.openServer(name, func(settings *volease.Config) { settings.MapFile, settings.Acceptors = f.copyMapFile(), nil }))
+				case idleLaterServer:
+					f.openServerWithSeed(name, laterMapFile, seed)
+				case laterReport:
+					f.requireError("ReportVersion", control.Client{Keyring: f.files.Operator.Keyring}.ReportVersion(f.ctx, seed.Address.String(), later.Version, ""), nil)
+				}
+			}
+			_, err := f.recoverWithTopology(lost, topology)
+			f.requireError("RecoverFromBackup", err, test.expected)
+		})
+	}
 }
 
 // restoreBackupBesideLaterPod gives the admin host a backup whose acceptors are all stopped, while their successors run.
@@ -141,17 +195,6 @@ func (f *replacementFixture) openServerWithSeed(name, mapFile string, acceptor p
 	})
 }
 
-// Bug 972. Neither the later pod nor its server knows the new addresses.
-func TestRecoveryWithoutSurvivorRefusesUnconfirmedMap(t *testing.T) {
-	f := newReplacementFixture(t)
-	currentMapFile, _ := f.restoreBackupBesideLaterPod()
-	f.acquire(f.openServer("s1", func(settings *volease.Config) { settings.MapFile = currentMapFile }))
-	topology := f.prepareNewTopology()
-	f.startDialingAcceptors(topology.Acceptors, nil)
-	_, err := f.recoverWithoutSurvivor(topology)
-	f.requireError("RecoverFromBackup", err, operator.ErrUnconfirmedMap)
-}
-
 // Bugs 981, 987 and 972. The later pod answers s1, so s1 has no other reason to call its seed. s2 confirms the backup.
 func TestRecoveryHearsServerAfterRestartOfNewAcceptors(t *testing.T) {
 	f := newReplacementFixture(t)
@@ -166,7 +209,7 @@ func TestRecoveryHearsServerAfterRestartOfNewAcceptors(t *testing.T) {
 	})
 	f.stopNodes(nodes)
 	f.startDialingAcceptors(topology.Acceptors, nil)
-	f.openServerWithSeed("s2", backup, seed)
+	f.startAcquire(f.ctx, f.openServerWithSeed("s2", backup, seed))
 	_, err := f.recoverWithoutSurvivor(topology)
 	f.requireError("RecoverFromBackup", err, operator.ErrOutdatedMap)
 }
@@ -183,7 +226,7 @@ func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
 	f.stopOldAcceptors()
 	_, err = f.recoverWithoutSurvivor(f.files.Map.GetTopology())
 	f.requireError("the recovery with the previous topology", err, controller.ErrNoReplacement)
-	server := f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0])
+	waitForGrant := f.startAcquire(f.ctx, f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0]))
 	result, err := f.recoverWithoutSurvivor(topology)
 	if err != nil || result.LostCellCount > 0 {
 		t.Fatalf("the recovery has left %d cells without a majority, with the error %v", result.LostCellCount, err)
@@ -192,7 +235,8 @@ func TestRecoveryWithoutSurvivorEnrolsTopology(t *testing.T) {
 	if err != nil || len(result.Map.Acceptors) != len(topology.Acceptors) {
 		t.Fatalf("Apply returned %+v and the error %v, expected only the new acceptors", result, err)
 	}
-	f.acquire(server)
+	_, err = waitForGrant()
+	f.requireError("Acquire", err, nil)
 }
 
 // checkSingleHolder returns an error if both servers get the volume. The first has the map at staleMapFile, and reaches only the first acceptors.
@@ -234,7 +278,7 @@ func TestRecoveryOfPartitionedAcceptorsGivesNoSecondHolder(t *testing.T) {
 	topology := f.prepareNewTopology()
 	f.files.Operator.DialContext = makePartitionedDial(topology.Acceptors)
 	f.startDialingAcceptors(topology.Acceptors, f.files.Operator.DialContext)
-	f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0])
+	f.requireError("Release", f.acquire(f.openServerWithSeed("s1", f.copyMapFile(), topology.Acceptors[0])).Release(f.ctx), nil)
 	_, err := f.recoverWithoutSurvivor(topology)
 	f.requireError("RecoverFromBackup", err, nil)
 	testenv.ExpectFailure(t, 822, f.checkSingleHolder(staleMapFile))

@@ -34,6 +34,8 @@ type mapSource struct {
 	mapFile, configFile polledFile
 	// stores is notified of each change of fetched.
 	stores notifier
+	// hasClaims is set by the first acquisition. Only then can the version reports confirm a map.
+	hasClaims atomic.Bool
 
 	mutex  sync.Mutex
 	policy mapfetch.Policy

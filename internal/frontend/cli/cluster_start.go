@@ -48,8 +48,9 @@ without a majority. Then reinstall the lost acceptors, or replace them with "map
 
 If no majority of all enrolled state directories is left, every acceptor that --lost omits must answer.
 You then also state that all controllers are stopped, and that none has a newer map than map_file.
-The command refuses if a running server has a newer one. If --lost names every acceptor, those of
-topology_file replace them, once a running server has reported its version to them.`,
+The command refuses if an acceptor of the map or of topology_file hears of a newer one. If none has
+kept its state, a server that acquires leases must confirm the map. If --lost names every acceptor,
+those of topology_file replace them.`,
 		Example: "  volease cluster recover --lost eu1/p2",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runClusterRecover(command, selectors) },

@@ -105,8 +105,8 @@ func explainMapError(err error) error {
 	case errors.Is(err, operator.ErrOutdatedMap):
 		return fmt.Errorf("%w; copy the map_file of that server over this host's, and repeat the command. If it has none, stop that server, and wait 2 minutes", err)
 	case errors.Is(err, operator.ErrUnconfirmedMap):
-		return fmt.Errorf("%w, so this host's map may be outdated; put their addresses under \"acceptors\" in the configuration file of every storage server, "+
-			"make sure that its volease process runs and has their keyring, and repeat the command", err)
+		return fmt.Errorf("%w, so this host's map may be outdated; on every storage server, put the new addresses under \"acceptors\", "+
+			"upgrade volease to this release, because earlier ones send no report, and start the storage daemon. Then repeat the command", err)
 	case errors.Is(err, controller.ErrNotLost):
 		return newUsageError("--lost: %w", err)
 	case errors.Is(err, operator.ErrOutdatedTopology):

@@ -3,6 +3,7 @@ package inventory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -181,12 +182,16 @@ type recordingAcceptors struct {
 }
 
 func (a recordingAcceptors) DeleteVolumes(ctx context.Context, member placement.Acceptor, keys []placement.VolumeKey) error {
-	a.pendingDeletions.Store(member.Name, keys[0])
+	for _, key := range keys {
+		a.pendingDeletions.Store(fmt.Sprint(member.Name, " for the key ", key), true)
+	}
 	return a.scriptedAcceptors.DeleteVolumes(ctx, member, keys)
 }
 
 func (a recordingAcceptors) CancelDeletions(_ context.Context, member placement.Acceptor, keys []placement.VolumeKey) error {
-	a.pendingDeletions.CompareAndDelete(member.Name, keys[0])
+	for _, key := range keys {
+		a.pendingDeletions.Delete(fmt.Sprint(member.Name, " for the key ", key))
+	}
 	return nil
 }
 
@@ -226,6 +231,31 @@ func TestVolumeAcquiredDuringRewriteKeepsGeneration(t *testing.T) {
 
 func TestVolumeAcquiredWhileDeletionIsSentKeepsGeneration(t *testing.T) {
 	requireKeptVolume(t, func(_, isSent bool) bool { return isSent })
+}
+
+// Bug 1004. The first round sends both deletions and refuses one volume. The second round refuses the other before it sends anything.
+func TestVolumeAcquiredInSecondRoundKeepsGeneration(t *testing.T) {
+	file := newFile(t)
+	first, second := createVolume(t, file, "first"), createVolume(t, file, "second")
+	var isSent atomic.Bool
+	var pendingDeletions sync.Map
+	var laterVoteCount atomic.Int64
+	volume, err := file.Map.Locate(second)
+	requireNoError(t, err)
+	memberCount := int64(len(file.Map.Cells[volume.Cell].Members))
+	cluster := Cluster{recordingAcceptors{scriptedAcceptors{
+		observedAcceptors: observedAcceptors{fakeAcceptors{newest: file.Map}, func() { isSent.Store(true) }},
+		isHeld: func(key placement.VolumeKey) bool {
+			return isSent.Load() && (key == placement.GetVolumeKey(first) || laterVoteCount.Add(1) > memberCount)
+		},
+	}, &pendingDeletions}, file.Map}
+	deletion, err := cluster.DeleteVolumes(t.Context(), file.Path, []placement.VolumeID{first, second})
+	if err != nil || !slices.Equal(deletion.Refused, []Finding{{first, StateInUse}, {second, StateInUse}}) {
+		t.Fatalf("DeleteVolumes = %+v, %v; expected two refusals with StateInUse", deletion, err)
+	}
+	for description := range pendingDeletions.Range {
+		t.Errorf("a deletion is pending at acceptor %s", description)
+	}
 }
 
 // Bug 986.

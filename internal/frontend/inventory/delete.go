@@ -146,19 +146,16 @@ func (d *deleter) sendDeletions(ctx context.Context) {
 	d.result.AcceptorErr = d.sendToMembers(ctx, d.volumes, d.cluster.Client.DeleteVolumes)
 }
 
-// confirmDeletions is the vote after sendDeletions. It cancels the deletion of each volume that it refuses.
+// confirmDeletions is the vote after sendDeletions. If it refuses a volume, it cancels all deletions, because the next
+// round can refuse any of the others, and its rewrite can outlast a restart wait.
 func (d *deleter) confirmDeletions(ctx context.Context) error {
-	refusedCount := len(d.result.Refused)
-	if err := d.selectIdleVolumes(ctx, false); err != nil || len(d.result.Refused) == refusedCount {
+	sentIDs := slices.Clone(d.ids)
+	if err := d.selectIdleVolumes(ctx, false); err != nil || len(d.ids) == len(sentIDs) {
 		return err
 	}
-	var keptIDs []placement.VolumeID
-	for _, finding := range d.result.Refused[refusedCount:] {
-		keptIDs = append(keptIDs, finding.ID)
-	}
-	kept, err := newVolumeIndex(d.cluster.Map, keptIDs)
+	sent, err := newVolumeIndex(d.cluster.Map, sentIDs)
 	if err == nil {
-		_ = d.sendToMembers(ctx, kept.volumes, d.cluster.Client.CancelDeletions) // A member that fails forgets the generation, as after a restart.
+		_ = d.sendToMembers(ctx, sent.volumes, d.cluster.Client.CancelDeletions) // A member that fails forgets the generation, as after a restart.
 	}
 	return err
 }

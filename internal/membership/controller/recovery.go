@@ -61,17 +61,56 @@ func (c *Controller) migrateLegacyMap(v *view) error {
 // Recovery is an operator's statement, with what it needs if the enrolled directories are no majority.
 type Recovery struct {
 	Lost []placement.MemberID
-	// CheckServers, if set, returns an error unless the servers' reports to voters permit a successor of m, which voters have just received.
-	CheckServers func(m *placement.Map, voters []placement.Acceptor) error
-	// LoadTopology, if set, gives the acceptors that replace the listed ones if all of those are lost.
+	// CheckServers, if set, returns an error unless what the servers send to witnesses permits a successor of m.
+	CheckServers func(m *placement.Map, witnesses Witnesses) error
+	// LoadTopology, if set, gives the further witnesses, which replace the listed acceptors if all of those are lost.
 	LoadTopology func() (placement.Topology, error)
 }
 
-func (r Recovery) checkServers(m *placement.Map, voters []placement.Acceptor) error {
-	if r.CheckServers == nil {
+// Witnesses are the running acceptors of a recovery's map and topology. Each has just received that map.
+type Witnesses struct {
+	Acceptors []placement.Acceptor
+	// HasIntactDirectory is set if one of them still has the state directory that the map enrols.
+	HasIntactDirectory bool
+}
+
+// checkServers calls recovery.CheckServers with voters and with the other acceptors of the topology that answer. Those have no
+// vote, but a server reports its version only to the addresses that its map lacks.
+func (c *Controller) checkServers(v *view, voters []placement.Acceptor, recovery Recovery) error {
+	if recovery.CheckServers == nil {
 		return nil
 	}
-	return r.CheckServers(m, voters)
+	unlisted := v.m.ListAbsentAcceptors(recovery.listTopologyAcceptors())
+	unlisted = slices.DeleteFunc(unlisted, func(acceptor placement.Acceptor) bool {
+		return slices.ContainsFunc(voters, func(voter placement.Acceptor) bool { return voter.ID == acceptor.ID })
+	})
+	replies, err := c.proposer.Publish(unlisted, len(unlisted))
+	if err != nil {
+		return err
+	}
+	if c.GetMap().Map != v.m {
+		return consensus.ErrPreempted
+	}
+	unlisted = slices.DeleteFunc(unlisted, func(acceptor placement.Acceptor) bool {
+		_, hasReplied := replies[acceptor.ID]
+		return !hasReplied
+	})
+	return recovery.CheckServers(v.m, Witnesses{slices.Concat(voters, unlisted), slices.ContainsFunc(voters, func(voter placement.Acceptor) bool {
+		return v.hasEnrolledDirectory(voter.ID) || v.m.IsLegacy() && v.Reports[voter.ID].IsUpgraded
+	})})
+}
+
+// listTopologyAcceptors returns nil without a usable topology, which only replaceAllAcceptors requires.
+func (r Recovery) listTopologyAcceptors() []placement.Acceptor {
+	if r.LoadTopology == nil {
+		return nil
+	}
+	topology, _ := r.LoadTopology()
+	acceptors := slices.Clone(topology.Acceptors)
+	for index, acceptor := range acceptors {
+		acceptors[index].ID = placement.ComputeMemberID(acceptor.Name, acceptor.Address)
+	}
+	return acceptors
 }
 
 // DeclareLost is Recover for a caller whose map is the newest.
@@ -107,7 +146,7 @@ func (c *Controller) Recover(recovery Recovery) error {
 			if len(others) == 0 {
 				return c.replaceAllAcceptors(v, lost, recovery)
 			}
-			if err := recovery.checkServers(v.m, others); err != nil {
+			if err := c.checkServers(v, others, recovery); err != nil {
 				return err
 			}
 			return c.commitUnanimously(v, lost)
@@ -215,7 +254,7 @@ func (c *Controller) replaceAllAcceptors(v *view, lost []placement.Acceptor, rec
 	if err := replaced.requireStopped(lost); err != nil {
 		return err
 	}
-	if err := recovery.checkServers(v.m, added); err != nil {
+	if err := c.checkServers(v, added, recovery); err != nil {
 		return err
 	}
 	directories := replaced.listDirectories()

@@ -19,7 +19,7 @@ var (
 	// ErrOutdatedMap means that a recovery has changed nothing, because it would abandon versions that a server has.
 	ErrOutdatedMap = errors.New("a server has a newer map than this host and the acceptors")
 	// ErrUnconfirmedMap means that a recovery has changed nothing, because only this host says which version is the last.
-	ErrUnconfirmedMap = errors.New("no running server has reported its map version to the new acceptors")
+	ErrUnconfirmedMap = errors.New("no acceptor has kept its state, and no running server that acquires leases has confirmed the map")
 )
 
 // Recover is RecoverFromBackup for a caller that has made all commits of its cluster, so that MapFile is the newest version.
@@ -28,7 +28,7 @@ func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Resul
 }
 
 // RecoverFromBackup makes the statements of controller.Controller.Recover (M7). It returns once each cell has a majority,
-// or no change can give it one. It calls loadTopology only if every acceptor is lost.
+// or no change can give it one. It needs loadTopology only if every acceptor is lost.
 func (o Operator) RecoverFromBackup(ctx context.Context, lost []placement.MemberID, loadTopology func() (placement.Topology, error)) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
 		return s.runRecovery(controller.Recovery{Lost: lost, CheckServers: s.checkServerMaps, LoadTopology: loadTopology})
@@ -53,22 +53,21 @@ func (s *session) runRecovery(recovery controller.Recovery) error {
 	return err
 }
 
-// checkServerMaps implements controller.Recovery.CheckServers. It listens at voters for one heartbeat, map request and version
-// report of each server, and relies on nothing that they have received earlier. If m lists none of voters, no acceptor of a later
-// version knows their addresses, and their silence proves nothing. A server must then confirm m.
-func (s *session) checkServerMaps(m *placement.Map, voters []placement.Acceptor) error {
-	before, err := s.getStatuses(voters)
+// checkServerMaps implements controller.Recovery.CheckServers. It listens at the witnesses for one heartbeat, map request and
+// version report of each server.
+func (s *session) checkServerMaps(m *placement.Map, witnesses controller.Witnesses) error {
+	before, err := s.getStatuses(witnesses.Acceptors)
 	if err != nil {
 		return err
 	}
 	if err := s.Sleep(mapfetch.SilentCellInterval + m.Timing.RenewInterval + timing.MaxRoundTrip); err != nil {
 		return err
 	}
-	after, err := s.getStatuses(voters)
+	after, err := s.getStatuses(witnesses.Acceptors)
 	if err != nil {
 		return err
 	}
-	return checkServerReports(m, voters, before, after)
+	return checkServerReports(m, witnesses.HasIntactDirectory, before, after)
 }
 
 func (s *session) getStatuses(acceptors []placement.Acceptor) (statuses []control.Status, err error) {
@@ -82,8 +81,10 @@ func (s *session) getStatuses(acceptors []placement.Acceptor) (statuses []contro
 	return statuses, nil
 }
 
-// checkServerReports takes the statuses of voters at both ends of the interval of checkServerMaps.
-func checkServerReports(m *placement.Map, voters []placement.Acceptor, before, after []control.Status) error {
+// checkServerReports takes the statuses of the witnesses at both ends of the interval of checkServerMaps. A later version at any of
+// them refuses m. Otherwise a node that has used a map must confirm it: an acceptor with an intact directory, or a server that acquires
+// leases. An empty acceptor and a lookup client have m from the backup, so they confirm nothing.
+func checkServerReports(m *placement.Map, hasIntactDirectory bool, before, after []control.Status) error {
 	var named, unnamed []control.UnknownMap
 	for _, status := range after {
 		named = append(named, status.UnknownMaps...)
@@ -93,7 +94,7 @@ func checkServerReports(m *placement.Map, voters []placement.Acceptor, before, a
 	if newest.Version > m.Version {
 		return fmt.Errorf("%w: %s has version %d, and the recovery would follow version %d", ErrOutdatedMap, newest.Server, newest.Version, m.Version)
 	}
-	isConfirmed := len(m.ListAbsentAcceptors(voters)) < len(voters)
+	isConfirmed := hasIntactDirectory
 	for index, status := range after {
 		switch {
 		case status.Incarnation != before[index].Incarnation:
@@ -101,7 +102,9 @@ func checkServerReports(m *placement.Map, voters []placement.Acceptor, before, a
 		case status.MapVersion > m.Version: // It has fetched a later map, and no longer lists the servers with that version.
 			return fmt.Errorf("%w for version %d of %s", errWaiting, status.MapVersion, status.Name)
 		}
-		isConfirmed = isConfirmed || status.VersionReportCount > before[index].VersionReportCount
+		// A server opens sessions at the addresses that its map lists, and reports to the others. One of another chain has a session too.
+		hasServerSession := status.OwnerCount > 0 && len(status.UnknownMaps) == 0
+		isConfirmed = isConfirmed || hasServerSession || status.VersionReportCount > before[index].VersionReportCount
 	}
 	if !isConfirmed {
 		return ErrUnconfirmedMap

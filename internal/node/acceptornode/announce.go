@@ -147,7 +147,7 @@ func (n *Node) compareVersions(peer placement.Acceptor) (control.Versions, error
 	case errors.Is(err, control.ErrUnauthenticated):
 		n.fetchMapWithoutKey(peer, own)
 		// The peer may have the keyring of an old backup, and then needs the version for a recovery (M7). It rejects this call too.
-		_ = n.newClient().ReportVersion(n.ctx, peer.Address.String(), own.MapVersion)
+		_ = n.newClient().ReportVersion(n.ctx, peer.Address.String(), own.MapVersion, "")
 	case err != nil || isForked:
 		n.logger.Debug("versions not compared", "peer", peer.Name, "forked", isForked, "error", err)
 	case versions.MapVersion > own.MapVersion:

@@ -24,7 +24,7 @@ type ChainStatus struct {
 	UnknownMaps []UnknownMap `json:"unknown_server_maps,omitempty"`
 	// RequesterMap is zero unless its version is above the acceptor's. Only the control API sets it.
 	RequesterMap RequesterMap `json:"requester_map,omitzero"`
-	// VersionReportCount counts the authenticated calls of Client.ReportVersion by servers. Only the control API sets it.
+	// VersionReportCount counts the calls of Client.ReportVersion that confirm its map. Only the control API sets it.
 	VersionReportCount uint64 `json:"version_report_count,omitempty"`
 	// MissingVersion, unless 0, is a peer's later version, without which the acceptor casts no vote in some of its cells (M10).
 	MissingVersion uint64 `json:"missing_version,omitempty"`

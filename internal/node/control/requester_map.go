@@ -59,36 +59,37 @@ func (r *requesterMapRecord) findNewerThan(version uint64) RequesterMap {
 	return RequesterMap{}
 }
 
-// ReportVersion tells the acceptor at address which version of the map the caller has (M7). If it is authenticated, it can
-// confirm the map of a recovery.
-func (c Client) ReportVersion(ctx context.Context, address string, version uint64) error {
+// ReportVersion tells the acceptor at address which version of the map the caller has (M7). Only a server that acquires leases
+// passes hexHash, the hash of that map, with which an authenticated report can confirm the map of a recovery.
+func (c Client) ReportVersion(ctx context.Context, address string, version uint64, hexHash string) error {
 	_, err := c.send(ctx, call{
 		method: http.MethodPost, address: address, path: versionReportPath, timeout: messageTimeout, maxResponseSize: maxMessageSize,
-		query: url.Values{"cluster": {c.Keyring.ClusterID.String()}, "version": {strconv.FormatUint(version, 10)}},
+		query: url.Values{"cluster": {c.Keyring.ClusterID.String()}, "version": {strconv.FormatUint(version, 10)}, "hash": {hexHash}},
 	})
 	return err
 }
 
-// serveVersionReport counts a report after it has recorded its version, so a status with the count also has the version.
-func (h *Handler) serveVersionReport(request *http.Request, sender credential) {
-	if h.isServerOrMember(sender) && h.observeVersionReport(request) {
-		h.versionReportCount.Add(1)
-	}
-}
-
-// observeVersionReport records the version of request, if that is a version report for this cluster. It takes unauthenticated
-// ones too, because a recovery's keyring may be as outdated as its map. A version can only make a recovery refuse.
-func (h *Handler) observeVersionReport(request *http.Request) bool {
-	if request.URL.Path != versionReportPath {
-		return false
-	}
+// serveVersionReport counts a report whose hash is in the chain of the acceptor's map.
+func (h *Handler) serveVersionReport(request *http.Request, sender credential) error {
 	query := request.URL.Query()
 	version, err := parseUintParameter(query, "version")
-	if err != nil || query.Get("cluster") != h.backend.GetKeyring().ClusterID.String() {
-		return false
+	m, hash := h.backend.GetSignedMap().Map, query.Get("hash")
+	if err == nil && h.isServerOrMember(sender) && m != nil && hash != "" && version <= m.Version && !ContradictsHash(m, version, hash) {
+		h.versionReportCount.Add(1)
 	}
-	h.requesterMap.observeRequest(request, version)
-	return true
+	return err
+}
+
+// observeVersionReport records the version of request, if that is a version report for this cluster. It takes it from any sender,
+// because a recovery's keyring and deny list may be as outdated as its map. A version can only make a recovery refuse.
+func (h *Handler) observeVersionReport(request *http.Request) {
+	if request.URL.Path != versionReportPath {
+		return
+	}
+	query := request.URL.Query()
+	if version, err := parseUintParameter(query, "version"); err == nil && query.Get("cluster") == h.backend.GetKeyring().ClusterID.String() {
+		h.requesterMap.observeRequest(request, version)
+	}
 }
 
 // isServerOrMember is false for a reader and for a denied server, which hold no lease.

@@ -93,6 +93,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if h.serveKeylessMap(writer, request) {
 		return
 	}
+	h.observeVersionReport(request)
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {
@@ -102,7 +103,6 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case errors.Is(err, ErrUnauthenticated):
 		h.rejectedCount.Add(1)
-		h.observeVersionReport(request)
 		writer.Header().Set(clusterHeader, h.backend.GetKeyring().ClusterID.String())
 		http.Error(writer, ErrUnauthenticated.Error(), http.StatusUnauthorized)
 		return
@@ -170,8 +170,7 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 		status.RequesterMap = h.requesterMap.findNewerThan(status.MapVersion)
 		return encodeResult(status, err)
 	case "POST " + versionReportPath:
-		h.serveVersionReport(request, sender)
-		return nil, nil
+		return nil, h.serveVersionReport(request, sender)
 	case "GET " + recordPath:
 		volume, err := placement.ParseVolumeID(request.URL.Query().Get("volume"))
 		if err != nil {

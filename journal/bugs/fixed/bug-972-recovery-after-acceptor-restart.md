@@ -9,11 +9,11 @@
   - A recovery without a surviving address refuses unless a server reports its version while the command listens.
   - A server reports to every unlisted seed every 3 s, and keeps no state about that. The command always listens for longer, and starts over if an acceptor restarts.
   - An acceptor also records the version of a report that fails authentication. A peer whose key is rejected sends such a report.
-- **Test:** `TestRecoveryWithoutSurvivorRefusesUnconfirmedMap`, `TestRecoveryHearsServerAfterRestartOfNewAcceptors`, `TestRecoveryWithoutSurvivorNeedsFreshReport`,
+- **Test:** `TestRecoveryNeedsConfirmationAndNoLaterVersion`, `TestRecoveryHearsServerAfterRestartOfNewAcceptors`, `TestRecoveryWithoutSurvivorNeedsFreshReport`,
   `TestVersionReportCountsOnlyForAuthenticatedServer` and `TestPeerThatRejectsKeyLearnsVersion`.
 - **Cost:**
   - One more endpoint and status field. A recovery without a surviving address needs one running server of this release.
   - Every recovery without a majority listens for 5.5 s and a renewal interval, which is up to 5 s longer.
   - Every 3 s, a server resolves each seed that is a host name, and connects to each address that its map lacks.
   - Anybody who knows the cluster's ID can make such a recovery refuse. The error names that host.
-- **What remains:** A server that was deployed from the backup can confirm it, while no server of the later pod has the new addresses ([bug 822](../open/bug-822-false-recovery-statement.md)).
+- **What remains:** [Bug 1002](bug-1002-recovery-accepts-any-confirmation.md), [bug 1003](bug-1003-recovery-ignores-replacements.md) and [bug 822](../open/bug-822-false-recovery-statement.md).

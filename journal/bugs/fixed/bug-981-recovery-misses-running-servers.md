@@ -12,7 +12,7 @@ survivor omitted the check.
 servers, and both kinds of recovery check it. A server whose cells are silent requests a map every 5 s. Any server also asks up to two seeds that its map
 lacks, at its start and then every minute. A record without expiry would need no repetition, but a stopped server would then block every recovery.
 
-**Test.** `TestRecoveryWithoutSurvivorRefusesMapThatIsOlderThanServers` and `TestRecoveryHearsServerAfterRestartOfNewAcceptors`.
+**Test.** `TestRecoveryNeedsConfirmationAndNoLaterVersion` and `TestRecoveryHearsServerAfterRestartOfNewAcceptors`.
 
 **Cost.** A recovery waits until each acceptor has run for 5 s. A server with retired seeds, or with host names as seeds, opens two connections a minute
 ([bug 987](bug-987-recovery-misses-informed-server.md) has changed that rate).
