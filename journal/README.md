@@ -406,7 +406,8 @@ the history of expirations.
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
   [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md), [972](bugs/fixed/bug-972-recovery-after-acceptor-restart.md),
-  [1002](bugs/fixed/bug-1002-recovery-accepts-any-confirmation.md), [1003](bugs/fixed/bug-1003-recovery-ignores-replacements.md), [1004](bugs/fixed/bug-1004-second-round-keeps-deletion.md)
+  [1002](bugs/fixed/bug-1002-recovery-accepts-any-confirmation.md), [1003](bugs/fixed/bug-1003-recovery-ignores-replacements.md), [1004](bugs/fixed/bug-1004-second-round-keeps-deletion.md),
+  [1005](bugs/fixed/bug-1005-rotation-skips-unknown-acceptor.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),

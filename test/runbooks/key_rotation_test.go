@@ -92,11 +92,28 @@ func TestKeyRotationUpdatesKeyringBesideUnusedCredential(t *testing.T) {
 	}
 }
 
-// Bug 1001.
+func TestKeyRotationOmitsRetiredAcceptorOfOutdatedTopology(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{4})
+	f.runScript("cp topology.yaml previous.yaml")
+	f.prepareChange("", "p0r3")
+	f.runBlock(changeSection, 2)
+	f.runScript("cp previous.yaml topology.yaml")
+	f.runVolease(0, "", "key", "rotate", "p0r0", "p0r1", "p0r2", "p0r3")
+	if highestID := f.loadKeyring("hosts", "p0r3", "keyring.yaml").FindHighestID(); highestID != 1 {
+		t.Errorf("the highest key ID of the retired acceptor is %d, expected 1", highestID)
+	}
+}
+
+// Bugs 1001 and 1005.
 func TestKeyRotationIncludesAcceptorThatIsAboutToJoin(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
+	f.runScript("cp topology.yaml previous.yaml")
 	f.prepareChange("p0r3", "")
+	f.runScript("mv topology.yaml current.yaml; cp previous.yaml topology.yaml")
+	f.runVolease(1, "p0r3 has only the acceptor p0r3", "key", "rotate", "p0r0", "p0r1", "p0r2", "p0r3")
+	f.runScript("cp current.yaml topology.yaml")
 	f.runBlock(rotationSection, 0, "acceptors=p0r0 p0r1 p0r2 p0r3")
 	if keys := f.loadKeyring("hosts", "p0r3", "keyring.yaml"); keys.PrimaryID != 2 || len(keys.Keys) != 1 {
 		t.Errorf("p0r3 has %d keys with the primary ID %d, expected only key 2", len(keys.Keys), keys.PrimaryID)

@@ -64,26 +64,13 @@ func runExplain(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	holder, err := confirmHolder(command, view.settings, survey, id)
+	holder, renewed, members, err := observeVolume(command.Context(), m.Cells[volume.Cell], m.Timing.RenewInterval+diagnosis.RenewalSlack,
+		func() (volease.Holder, error) { return confirmHolder(command, view.settings, survey, id) },
+		func() []diagnosis.Member {
+			return diagnosis.CollectRecords(command.Context(), view.client, survey, m.Cells[volume.Cell], id)
+		})
 	if err != nil {
 		return err
-	}
-	readRecords := func() []diagnosis.Member {
-		return diagnosis.CollectRecords(command.Context(), view.client, survey, m.Cells[volume.Cell], id)
-	}
-	var renewed control.Record
-	if holder.Server == "" {
-		renewed = waitForRenewal(command.Context(), m.Timing.RenewInterval+diagnosis.RenewalSlack, readRecords)
-	}
-	members := readRecords()
-	if renewed.Holder != "" || holder.Server == "" && diagnosis.HasUnrenewedMajority(m.Cells[volume.Cell], members) {
-		// That server may have won or resumed since the first lookup.
-		if holder, err = confirmHolder(command, view.settings, survey, id); err != nil {
-			return err
-		}
-		if holder.Server != "" {
-			members = readRecords()
-		}
 	}
 	result := explainResult{
 		Name: id.Name(), MapVersion: m.Version, Cell: volume.Cell, Home: m.GetHome(volume.Cell).String(),
@@ -95,6 +82,25 @@ func runExplain(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	return &exitError{code: exitUnknown}
+}
+
+// observeVolume returns the arguments of diagnosis.DiagnoseVolume. Without a holder, it waits for a renewal for up to timeout.
+func observeVolume(ctx context.Context, cell placement.Cell, timeout time.Duration, lookUp func() (volease.Holder, error), readRecords func() []diagnosis.Member,
+) (holder volease.Holder, renewed control.Record, members []diagnosis.Member, err error) {
+	if holder, err = lookUp(); err != nil {
+		return holder, renewed, nil, err
+	}
+	if holder.Server == "" {
+		renewed = waitForRenewal(ctx, timeout, readRecords)
+	}
+	members = readRecords()
+	if renewed.Holder != "" || holder.Server == "" && diagnosis.HasUnrenewedMajority(cell, members) {
+		// That server may have won or resumed since the first lookup.
+		if holder, err = lookUp(); holder.Server != "" {
+			members = readRecords()
+		}
+	}
+	return holder, renewed, members, err
 }
 
 // confirmHolder looks up id with the survey's map, which may be newer than the configured one.

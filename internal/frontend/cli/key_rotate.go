@@ -51,7 +51,7 @@ func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRu
 	if run.Map, err = findMapWithAnyKey(command, node, keys); run.Map == nil {
 		return err
 	}
-	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, listKeyRecipients(command, run.Map)); err != nil {
+	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, listKeyRecipients(command, run.Map), run.Map.ListRetiredSince(0)); err != nil {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
 	run.OnProgress = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }

@@ -25,8 +25,8 @@ type Rotation struct {
 }
 
 // PrepareRotation reads all key files, and changes none. keyringPath is the members' keyring of the admin host.
-// The keyring of an acceptor changes only if acceptors has its name.
-func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, acceptors []placement.Acceptor) (*Rotation, error) {
+// The keyring of an acceptor changes only if acceptors has its name. A host that would get no key must have only acceptors of retired.
+func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, acceptors, retired []placement.Acceptor) (*Rotation, error) {
 	keys, err := keyring.Load(keyringPath)
 	if err != nil {
 		return nil, err
@@ -43,8 +43,12 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, accep
 	}
 	r, highestID := &Rotation{currentKeyring: keys, fleet: fleet, keyFiles: keyFiles}, uint32(0)
 	for index, host := range append(slices.Clone(fleet.Hosts), "this host") {
+		name := findOtherAcceptor(keyFiles[index], retired)
 		if r.keyFiles[index], err = selectKeyFiles(keyFiles[index], keys, acceptors); err != nil {
 			return nil, fmt.Errorf("%s: %w", host, err)
+		}
+		if name != "" && len(r.keyFiles[index]) == 0 {
+			return nil, fmt.Errorf("%s has only the acceptor %s, which neither the map nor this host's topology_file lists; add it to that file, or omit the host", host, name)
 		}
 		for _, file := range r.keyFiles[index] {
 			highestID = max(highestID, file.Keys.FindHighestID())
@@ -54,12 +58,28 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, accep
 	return r, err
 }
 
+// findOtherAcceptor returns the name of an acceptor that uses one of files and is not among acceptors, or "".
+func findOtherAcceptor(files []KeyFile, acceptors []placement.Acceptor) string {
+	for _, file := range files {
+		for _, user := range file.Users {
+			if user.AcceptorName != "" && !hasAcceptorName(acceptors, user.AcceptorName) {
+				return user.AcceptorName
+			}
+		}
+	}
+	return ""
+}
+
+func hasAcceptorName(acceptors []placement.Acceptor, name string) bool {
+	return slices.ContainsFunc(acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Name == name })
+}
+
 // selectKeyFiles returns the files that get the new key. A file must prove its role with a current key, so that a
 // host cannot obtain the members' key by claiming to have it.
 func selectKeyFiles(files []KeyFile, keys *keyring.Keyring, acceptors []placement.Acceptor) (selected []KeyFile, err error) {
 	for _, file := range files {
 		isInUse := slices.ContainsFunc(file.Users, func(user User) bool {
-			return user.AcceptorName == "" || slices.ContainsFunc(acceptors, func(a placement.Acceptor) bool { return a.Name == user.AcceptorName })
+			return user.AcceptorName == "" || hasAcceptorName(acceptors, user.AcceptorName)
 		})
 		expected, err := keys.DeriveFor(file.Keys)
 		if err != nil {

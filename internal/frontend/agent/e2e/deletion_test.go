@@ -13,6 +13,8 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -22,6 +24,7 @@ func TestDeletionDuringHandovers(t *testing.T) {
 		"drain":            testDeletionEndsDrain,
 		"failure of evict": testDeletionCorrectsFailure,
 		"imported again":   testImportRefutesDeletion,
+		"canceled":         testCanceledDeletionIsNotReported,
 	})
 }
 
@@ -69,6 +72,20 @@ func testDeletionCorrectsFailure(t *testing.T, c *cluster) {
 	close(isDeleted)
 	expectExitCode(t, evict, 0)
 	expectSubstrings(t, evict.GetOutput(), volumes[0]+"\thand_over\tdeleted\t", volumes[1]+"\thand_over\tmoved\t")
+}
+
+// Bug 988.
+func testCanceledDeletionIsNotReported(t *testing.T, c *cluster) {
+	volume := c.createVolume(t)
+	c.deleteVolume(t, volume)
+	client, keys := control.Client{Keyring: c.files.Operator.Keyring}, []placement.VolumeKey{placement.GetVolumeKey(parseVolume(t, volume))}
+	for _, member := range c.files.Map.Acceptors {
+		requireNoError(t, client.CancelDeletions(newContext(t), member, keys))
+	}
+	inventoryFlag := "--inventory-file=" + filepath.Join(t.TempDir(), "volumes.csv")
+	evict := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "evict", "evicted", volume, inventoryFlag, "--timeout=2s"))
+	expectExitCode(t, evict, 1)
+	expectSubstrings(t, evict.GetOutput(), volume+"\thand_over\tno_primary\t")
 }
 
 func testImportRefutesDeletion(t *testing.T, c *cluster) {
