@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // heartbeatTimeout is the silence after which a waiter can be evicted.
@@ -66,6 +67,23 @@ func TestTransferFindsStandbyBehindCrashedWaiters(t *testing.T) {
 		c.RunFor(10 * time.Millisecond)
 		c.requireTransfer(holder, "", nil)
 		c.RunUntilTrue("the standby holds", time.Second, standby.IsHeld)
+	}
+}
+
+// S8. Questions to all standbys would multiply the work of a mass transfer.
+func TestTransferAsksOnlyFirstServers(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	servers := make([]*testbed.Server, 8)
+	for rank := range servers {
+		servers[rank] = c.AddServer(fmt.Sprint("standby-", rank))
+		c.addStandby(servers[rank], uint8(rank))
+	}
+	servers[0].Stop()
+	questions := c.Block(to(servers[4]), withKind(wire.KindPing))
+	c.requireTransfer(holder, "", nil)
+	if len(questions.Packets) > 0 {
+		t.Errorf("the fifth standby got %d questions, expected 0", len(questions.Packets))
 	}
 }
 

@@ -1,14 +1,20 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// maxStandbyQuestions bounds the questions that are kept. Further checks time out.
-const maxStandbyQuestions = 1 << 20
+const (
+	// maxCheckedServers bounds the server names whose standbys one KindCheckStandby asks.
+	maxCheckedServers = 4
+	// maxStandbyQuestions bounds the questions that are kept. Further checks time out.
+	maxStandbyQuestions = 1 << 20
+)
 
 // standbyQuestion is a holder's question whether one standby can acquire.
 type standbyQuestion struct {
@@ -109,21 +115,30 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 	batch.Append(&answer)
 }
 
-// handleCheckStandby asks the first live standby of a holder's volume, or all of them. Any number may have crashed
-// since their last heartbeats.
+// handleCheckStandby asks the first live standby of a holder's volume, or those of the first few servers. A server in
+// a crash loop has many, which count as live until they have missed a heartbeat.
 func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
 	isBroadcast := request.Flags.Has(wire.FlagAll)
 	e.store.load(&request.Key, &e.record)
-	askedCount := 0
+	askedCount, askedNames := 0, make([]string, 0, maxCheckedServers)
 	for _, candidate := range e.promiser.sortWaiters(now, &e.record, &vacancy{}) {
 		s := e.waiters.getSession(candidate.id)
 		isSelected := len(request.Data) == 0 || string(request.Data) == s.name
-		if isSelected && s != e.sender && candidate.tier != tierSilent && (isBroadcast || askedCount == 0) {
-			e.checker.ask(standbyQuestion{
-				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now,
-				isBroadcast: isBroadcast, isFallback: askedCount > 0,
-			}, askedCount)
-			askedCount++
+		if !isSelected || s == e.sender || candidate.tier == tierSilent {
+			continue
+		}
+		if !slices.Contains(askedNames, s.name) {
+			if len(askedNames) == maxCheckedServers {
+				continue
+			}
+			askedNames = append(askedNames, s.name)
+		}
+		e.checker.ask(standbyQuestion{
+			holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now,
+			isBroadcast: isBroadcast, isFallback: askedCount > 0,
+		}, askedCount)
+		if askedCount++; !isBroadcast {
+			break
 		}
 	}
 	if askedCount == 0 {

@@ -15,11 +15,15 @@ const (
 	failureLimitDivisor = 10
 )
 
-// liveness is how long an acceptor has been responsive, or unresponsive outside an outage. A restart wait counts as
-// unresponsive, because an acceptor in a crash loop answers and never votes.
+// liveness is how long an acceptor has been responsive, or unresponsive outside an outage.
 type liveness struct {
 	isResponsive bool
 	duration     time.Duration
+}
+
+// isDown includes the restart wait, because an acceptor in a crash loop answers and never votes.
+func (s *step) isDown(member placement.MemberID) bool {
+	return s.isUnresponsive(member) || s.Reports[member].IsInRestartWait
 }
 
 // updateLiveness counts no time of an outage, so that the last acceptors to return from one are not excluded.
@@ -28,7 +32,7 @@ func (s *step) updateLiveness() {
 	for _, acceptor := range s.m.Acceptors {
 		entry, isKnown := s.liveness[acceptor.ID]
 		outage := outages[placement.GetPod(acceptor.Location)]
-		switch isResponsive := s.isResponsive(acceptor.ID) && !s.Reports[acceptor.ID].IsInRestartWait; {
+		switch isResponsive := !s.isDown(acceptor.ID); {
 		case !isKnown || entry.isResponsive != isResponsive:
 			entry = liveness{isResponsive: isResponsive}
 		case isResponsive || outage == "":
@@ -46,7 +50,7 @@ func (s *step) findOutages() map[string]string {
 	for _, acceptor := range declared {
 		pod := placement.GetPod(acceptor.Location)
 		podSizes[pod]++
-		if s.isUnresponsive(acceptor.ID) || s.isExcluded(acceptor.ID) {
+		if s.isDown(acceptor.ID) || s.isExcluded(acceptor.ID) {
 			podFailureCounts[pod]++
 			failureCount++
 		}

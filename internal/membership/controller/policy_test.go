@@ -121,31 +121,36 @@ func TestDestroyedAcceptorIsReplacedAndReadmitted(t *testing.T) {
 	holder.requireUninterrupted()
 }
 
+// runCrashLoops restarts acceptors in turn, for longer than replaceAfter. Each is down for 2 s, and never ends its restart wait.
+func (c *cluster) runCrashLoops(acceptors ...*simAcceptor) {
+	const downtime = 2 * time.Second
+	for range (replaceAfter + time.Minute) / (4 * downtime) {
+		for turn := range 4 {
+			if turn < len(acceptors) {
+				acceptors[turn].node.Stop()
+			}
+			c.world.RunFor(downtime)
+			if turn < len(acceptors) {
+				acceptors[turn].restartWith(acceptors[turn].state)
+			}
+		}
+	}
+}
+
 func TestAcceptorInCrashLoopIsReplaced(t *testing.T) {
 	c := newCluster(t, 0, makeCell("ABCDEFG"))
 	holder, looping := c.startHolder(), c.findAcceptor(c.getHead().Cells[0].Members[0])
 	c.startProcess(runController)
-	const uptime, downtime = 4 * time.Second, 2 * time.Second
-	for range (replaceAfter + time.Minute) / (uptime + downtime) {
-		looping.node.Stop()
-		c.world.RunFor(downtime)
-		looping.restartWith(looping.state)
-		c.world.RunFor(uptime)
-	}
-	if c.getHead().IsCellMember(looping.ID) {
+	if c.runCrashLoops(looping); c.getHead().IsCellMember(looping.ID) {
 		t.Fatalf("%s is still a member", looping.Name)
 	}
 	holder.requireUninterrupted()
 }
 
-func TestAcceptorInRestartWaitIsNotExcluded(t *testing.T) {
-	c := newCluster(t, 0, makeCell("ABCDEFG"))
-	restarted := c.findAcceptor(c.getHead().Cells[0].Members[0])
+func TestCrashLoopsOfManyAcceptorsReplaceNothing(t *testing.T) {
+	c := newCluster(t, 0, makeFleet("a", 1, 3, 6, 1))
 	c.startProcess(runController)
-	restarted.node.Stop()
-	c.world.RunFor(replaceAfter - 3*time.Second)
-	restarted.restartWith(restarted.state)
-	c.world.RunFor(replaceAfter)
+	c.runCrashLoops(c.acceptors[0], c.acceptors[6], c.acceptors[12])
 	c.requireVersion(2)
 }
 
