@@ -19,6 +19,8 @@ const (
 type liveness struct {
 	isResponsive bool
 	duration     time.Duration
+	// wasReached tells that it has answered a probe since the last observation. It may only have restarted in between.
+	wasReached bool
 }
 
 // isDown includes the restart wait, because an acceptor in a crash loop answers and never votes.
@@ -33,11 +35,12 @@ func (s *step) updateLiveness() {
 		entry, isKnown := s.liveness[acceptor.ID]
 		outage := outages[placement.GetPod(acceptor.Location)]
 		switch isResponsive := !s.isDown(acceptor.ID); {
-		case !isKnown || entry.isResponsive != isResponsive:
+		case !isKnown || entry.isResponsive != isResponsive || entry.wasReached && s.isUnresponsive(acceptor.ID):
 			entry = liveness{isResponsive: isResponsive}
 		case isResponsive || outage == "":
 			entry.duration += s.now.Sub(s.observedAt)
 		}
+		entry.wasReached = false
 		updated[acceptor.ID], s.status.RepairRefusal = entry, cmp.Or(s.status.RepairRefusal, outage)
 	}
 	s.liveness, s.observedAt = updated, s.now
@@ -121,7 +124,7 @@ func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 	running, err := s.ListRunning(failed)
 	running = slices.DeleteFunc(running, func(member placement.MemberID) bool { return s.StoreErrors[member] != "" })
 	for _, member := range running {
-		delete(s.liveness, member)
+		s.liveness[member] = liveness{duration: s.liveness[member].duration, wasReached: true}
 	}
 	return slices.DeleteFunc(failed, func(acceptor placement.Acceptor) bool { return slices.Contains(running, acceptor.ID) }), err
 }
