@@ -445,7 +445,7 @@ the history of expirations.
   [866](bugs/fixed/bug-866-unusable-spare-blocks-repair.md), [868](bugs/fixed/bug-868-signing-key-during-wave.md),
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
-  [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md)
+  [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md), [1063](bugs/fixed/bug-1063-echo-is-read-as-incarnation.md)
 - **A cost or a limit held only for small sizes:** [1180](bugs/fixed/bug-1180-large-volume-ends-term.md), [1181](bugs/fixed/bug-1181-large-rebuild-never-ends.md),
   [1182](bugs/fixed/bug-1182-full-agent-exits-late.md), [1183](bugs/fixed/bug-1183-json-response-exceeds-limit.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
@@ -460,6 +460,7 @@ the history of expirations.
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),
+  [1064](bugs/fixed/bug-1064-old-watcher-misses-push.md), [1065](bugs/fixed/bug-1065-rolled-back-member-gets-no-waits.md),
   [1160](bugs/fixed/bug-1160-exited-watchers-displace-live-watch.md), [1161](bugs/fixed/bug-1161-exited-watchers-fill-wait-table.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),

@@ -2,15 +2,18 @@ package lookup
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // maxPushDelay is the time from a grant to the answer of a watch, if no datagram is lost.
@@ -100,6 +103,39 @@ func TestRenewalIsNotPushedToStandingWait(t *testing.T) {
 	c.RunFor(2 * renewInterval)
 	if len(renewals.Packets) == 0 || len(pushes.Packets) > 0 {
 		t.Errorf("%d renewals and %d pushes, expected some and 0", len(renewals.Packets), len(pushes.Packets))
+	}
+}
+
+// Bug 1064: a watcher of an earlier release waits at two members, which can both miss the propose.
+func TestRenewalIsPushedToWaitWithoutFlagEveryMajority(t *testing.T) {
+	c := newWatchedCell(t)
+	member, watcher := c.members[0], c.AddPeer("watcher")
+	registration := wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: volume.Key, Handle: math.MaxUint32, Counter: c.holder.GetBallot().Counter}
+	header := member.BuildHeader(transport.ClassLookup)
+	header.Layer = wire.LayerLookup
+	watcher.Exchange(member.Address(), header, registration)
+	c.Block(to(member), withKind(wire.KindPropose))
+	pushes := c.Capture(from(member), to(watcher), withKind(wire.KindAccepted))
+	c.holder.Release()
+	if c.RunFor(2 * renewInterval); len(pushes.Packets) == 0 {
+		t.Error("0 pushes of the new holder's renewal, expected some")
+	}
+}
+
+// Bug 1063: an acceptor without standing waits answers each registration as a locate, with its Handle and Counter.
+func TestEchoOfRegistrationCausesNoRegistration(t *testing.T) {
+	c := newWatchedCell(t)
+	member, registrations := c.members[0], c.Capture(isRegistration, to(c.members[0]))
+	c.holder.Release()
+	c.RunFor(2 * renewInterval)
+	count := len(registrations.Packets)
+	request, entries := registrations.Packets[count-1].Decode()
+	registration := entries[slices.IndexFunc(entries, isRegistrationEntry)]
+	header := wire.Header{Class: request.Class, Layer: request.Layer, IsReply: true, Receiver: wire.GetNodeID(request.Sender), SentAt: request.SentAt}
+	header.KeyID, header.ReaderID = request.KeyID, request.ReaderID
+	c.AddPeerAs(member.GetIdentity()).Exchange(c.vm.Address(), header, wire.Entry{Kind: wire.KindNoRecord, Handle: registration.Handle, Counter: registration.Counter})
+	if c.RunFor(renewInterval); len(registrations.Packets) > count {
+		t.Errorf("%d registrations after an echo, expected 0", len(registrations.Packets)-count)
 	}
 }
 
@@ -240,8 +276,14 @@ func TestWaitsFollowChangeOfCell(t *testing.T) {
 		member.Stop()
 	}
 	c.Block(from(c.members[0]), isPush)
-	if count := len(registrations.Packets); count < 1 || count > 2 || slices.ContainsFunc(registrations.Packets, to(c.members[0])) {
-		t.Errorf("%d registrations, expected 1 or 2, and none at the member that has the wait", count)
+	expected := 0
+	c.vm.Engine.VisitWaitMembers(func(member *channel.Peer) {
+		if member.Address != c.members[0].Address() {
+			expected++
+		}
+	})
+	if count := len(registrations.Packets); count == 0 || count != expected || slices.ContainsFunc(registrations.Packets, to(c.members[0])) {
+		t.Errorf("%d registrations, expected %d, and none at the member that has the wait", count, expected)
 	}
 	c.requirePush(timing.HedgeDelay)
 }
@@ -360,5 +402,14 @@ func TestRepeatedConfirmationsRegisterOnlyAtRestartedMember(t *testing.T) {
 	member.Restart()
 	if c.RunFor(3 * renewInterval); countVolumes(member) < volumeCount {
 		t.Errorf("%d volumes were registered after a restart, expected %d", countVolumes(member), volumeCount)
+	}
+	// Bug 1065: a member of an earlier release tells no incarnation.
+	c.StripEntries(func(_ testbed.Packet, entry wire.Entry) bool {
+		return entry.Kind == wire.KindNoRecord && entry.Handle >= math.MaxUint32-1
+	})
+	registrations.Packets = nil
+	member.Restart()
+	if c.RunFor(3 * renewInterval); countVolumes(member) < volumeCount {
+		t.Errorf("%d volumes were registered after a rollback, expected %d", countVolumes(member), volumeCount)
 	}
 }

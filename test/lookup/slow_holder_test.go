@@ -117,6 +117,25 @@ func TestOnlyFrequentShortStallsProlongYielding(t *testing.T) {
 	}
 }
 
+// Bug 952.
+func TestRareStallsDoNotDelayLocatesOfNewWatches(t *testing.T) {
+	c := newRelayedCell(t)
+	c.b.Engine.ObserveStall(c.b.Host().Now(), timing.MaxBurstStall+timing.MaxTimelyStall, true)
+	for range 5 {
+		c.RunFor(time.Second)
+		c.b.Engine.ObserveStall(c.b.Host().Now(), 2*timing.MaxTimelyStall, true)
+	}
+	const watchCount = 8
+	locates := c.Capture(from(c.b), withKind(wire.KindLocate))
+	for index := range watchCount {
+		earlierCount := len(locates.Packets)
+		c.b.Watch(testbed.MakeVolume(2 + index))
+		if c.RunFor(timing.MinLossTimeout / (2 * watchCount)); len(locates.Packets) == earlierCount {
+			t.Fatalf("watch %d has sent 0 locates, expected some", index)
+		}
+	}
+}
+
 // These questions are what keeps a starved server saturated (bug 720).
 func TestRareStallsDelayQuestionsToKnownHolders(t *testing.T) {
 	const step = timing.MinLossTimeout / 2

@@ -78,10 +78,12 @@ func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) 
 	if message.MapVersion > c.config.Map.Version && c.config.OnNewerMap != nil {
 		c.config.OnNewerMap(acceptor.Address)
 	}
+	hasIncarnation := false
 	for entry := &message.Entry; message.Next(); {
 		switch entry.Kind {
 		case wire.KindLocated, wire.KindNoRecord:
-			if entry.Handle == registrationHandle {
+			if entry.Handle == incarnationHandle {
+				hasIncarnation = true
 				c.watches.waits.observeIncarnation(now, message.SentAt, acceptor, entry.Counter)
 			} else {
 				c.resolver.handleLocateReply(now, acceptor, entry)
@@ -95,6 +97,9 @@ func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) 
 		default:
 			c.config.Endpoint.Counters.DroppedForbidden++
 		}
+	}
+	if !hasIncarnation {
+		c.watches.waits.observeReplyWithoutIncarnation(now, acceptor, &message.Header)
 	}
 }
 

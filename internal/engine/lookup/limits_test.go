@@ -77,7 +77,7 @@ func TestHalfFullWaitTableEvictsSilentClient(t *testing.T) {
 	for _, otherCount := range []int{maxWaits/2 - 2, maxWaits / 2} {
 		table := newTestWaitTable()
 		table.waitCount = otherCount
-		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &placement.VolumeKey{}, false)
+		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &placement.VolumeKey{}, false, true)
 		incarnation := table.getIncarnation(&wire.Header{})
 		now := runWaitTable(table, 3*table.lifetime)
 		isEvicted, isExpected := table.waitCount == otherCount, otherCount == maxWaits/2
@@ -95,7 +95,7 @@ func TestWaitsOfEvictedClientAreRemovedPromptly(t *testing.T) {
 	for index := range uint64(36 * minSweptCount) {
 		var key placement.VolumeKey
 		binary.LittleEndian.PutUint64(key[:], index)
-		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &key, false)
+		table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &key, false, true)
 	}
 	runWaitTable(table, 4*table.lifetime)
 	if count := table.waitCount - maxWaits/2; count != 0 || table.evictedWaitCount != 0 {

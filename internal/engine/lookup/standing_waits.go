@@ -16,8 +16,12 @@ import (
 // maxWatchesPerStep bounds the watches that one step of a scan handles, to a few milliseconds (P7).
 const maxWatchesPerStep = 2048
 
-// registrationHandle belongs to no query. A member answers a datagram of registrations with one KindNoRecord that has it.
-const registrationHandle = math.MaxUint32
+// These handles belong to no query. A member ends its answer to a datagram of registrations with one KindNoRecord that has
+// incarnationHandle. They differ because an acceptor without standing waits echoes each registration.
+const (
+	registrationHandle = math.MaxUint32
+	incarnationHandle  = math.MaxUint32 - 1
+)
 
 // pendingRegistration is a volume that has been confirmed or is to be renewed.
 type pendingRegistration struct {
@@ -30,6 +34,8 @@ type pendingRegistration struct {
 type memberIncarnation struct {
 	value   uint64
 	askedAt clock.Instant
+	// lastPacket is the number of the latest datagram with a registration, or 0.
+	lastPacket uint64
 }
 
 // standingWaits keeps every confirmed watch registered at enough members of its cell that one of them pushes the volume's next
@@ -111,8 +117,16 @@ func (w *standingWaits) observeIncarnation(now, askedAt clock.Instant, member *c
 	if askedAt < previous.askedAt {
 		return
 	}
-	w.incarnations[member] = memberIncarnation{incarnation, askedAt}
+	w.incarnations[member] = memberIncarnation{incarnation, askedAt, previous.lastPacket}
 	if isKnown && incarnation != previous.value {
+		w.registerAll(now, member)
+	}
+}
+
+// observeReplyWithoutIncarnation detects that member has restarted with a release that tells no incarnation.
+func (w *standingWaits) observeReplyWithoutIncarnation(now clock.Instant, member *channel.Peer, header *wire.Header) {
+	if header.Packet != 0 && !header.IsPartial && header.Packet == w.incarnations[member].lastPacket {
+		delete(w.incarnations, member)
 		w.registerAll(now, member)
 	}
 }
@@ -185,7 +199,11 @@ func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer
 		return
 	}
 	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[w.watches.config.Map.FindCell(v.ref)], peer) {
-		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: registrationHandle, Counter: v.token})
+		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding | wire.FlagEveryMajority, Key: v.ref.Key, Handle: registrationHandle, Counter: v.token})
+		if incarnation, isKnown := w.incarnations[peer]; isKnown {
+			incarnation.lastPacket = batch.Header.Packet
+			w.incarnations[peer] = incarnation
+		}
 	}
 }
 

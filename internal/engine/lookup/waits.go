@@ -71,8 +71,8 @@ type wait struct {
 	expiresAt clock.Instant
 	// isDue is set from a change until its push is queued.
 	isDue bool
-	// isStanding tells that the latest request was a registration, so the client waits at a member of every majority.
-	isStanding bool
+	// isAtEveryMajority tells that the latest request had wire.FlagEveryMajority.
+	isAtEveryMajority bool
 }
 
 func (w wait) hasEnded(now clock.Instant) bool { return now >= w.expiresAt || w.client.isEvicted }
@@ -98,12 +98,12 @@ func (v *awaitedVolume) findWait(peer *channel.Peer) int {
 }
 
 // add makes client wait for key until at least expiresAt. It returns nil if that would exceed maxWaits.
-func (t *waitTable) add(now clock.Instant, client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant, isStanding bool) *awaitedVolume {
+func (t *waitTable) add(now clock.Instant, client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant, isAtEveryMajority bool) *awaitedVolume {
 	v := t.volumes.Find(*key)
 	if v != nil {
 		if index := v.findWait(client.peer); index >= 0 {
 			v.waits[index].expiresAt = max(v.waits[index].expiresAt, expiresAt)
-			v.waits[index].isStanding = isStanding
+			v.waits[index].isAtEveryMajority = isAtEveryMajority
 			return v
 		}
 	}
@@ -117,7 +117,7 @@ func (t *waitTable) add(now clock.Instant, client *waitingClient, key *placement
 	if len(v.waits) >= maxWaitsPerVolume/2 {
 		t.freeWaits(now, v)
 	}
-	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt, isStanding: isStanding})
+	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt, isAtEveryMajority: isAtEveryMajority})
 	client.waitCount++
 	t.waitCount++
 	return v
@@ -135,15 +135,15 @@ func (t *waitTable) freeWaits(now clock.Instant, v *awaitedVolume) {
 }
 
 // addStanding adds a standing wait, and pushes the current acceptance if isOutdated.
-func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *placement.VolumeKey, isOutdated bool) {
-	if v := t.add(now, client, key, now.Add(standingWaitLifetime), true); v != nil && isOutdated {
+func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *placement.VolumeKey, isOutdated, isAtEveryMajority bool) {
+	if v := t.add(now, client, key, now.Add(standingWaitLifetime), isAtEveryMajority); v != nil && isOutdated {
 		v.changedAt = now
 		t.sendQueue.Mark(client.peer, v.handle)
 	}
 }
 
-// observeChange takes a new acceptance of key, or the release of the ballot with releasedCounter. A standing wait
-// needs no push for a renewal, because another of its members has accepted the propose.
+// observeChange takes a new acceptance of key, or the release of the ballot with releasedCounter. A client that waits at
+// a member of every majority needs no push for a renewal, because another of those has accepted the propose.
 func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, releasedCounter uint64, isRenewal bool) {
 	if t.waitCount == 0 {
 		return
@@ -153,7 +153,7 @@ func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, r
 		v.releasedCounter = releasedCounter
 		t.changed = append(t.changed, v)
 		for index := range v.waits {
-			if w := &v.waits[index]; !isRenewal || !w.isStanding {
+			if w := &v.waits[index]; !isRenewal || !w.isAtEveryMajority {
 				w.isDue = !w.hasEnded(now)
 			}
 		}

@@ -59,4 +59,6 @@ const (
 	FlagAbsent       Flags = 1 // KindRelayHeartbeat: the holder confirms nothing in this round
 	FlagAllTerms     Flags = 2 // KindRelayHeartbeat: Data would overflow, so all terms count as invalidated
 	FlagLeaving      Flags = 4 // KindRelayHeartbeat: the holder no longer uses this relay
+
+	FlagEveryMajority Flags = 16 // KindLocate with FlagStanding: the client waits at a member of every majority, so push no renewal
 )

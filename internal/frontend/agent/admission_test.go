@@ -111,6 +111,17 @@ func TestLastingOverloadPostponesSessionTimeoutOnce(t *testing.T) {
 }
 
 // Bug 1060.
+func TestEndpointCountsCallsExceptHeartbeat(t *testing.T) {
+	e, ctx := newTestEndpoint(t, func(http.ResponseWriter, *http.Request) {})
+	for _, procedure := range []string{voleasev1.AgentServiceLookupProcedure, voleasev1.AgentServiceHeartbeatProcedure, voleasev1.AgentServiceAcquireProcedure} {
+		e.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, nil))
+	}
+	if count := getPeer(ctx).callCount.Load(); count != 2 {
+		t.Errorf("callCount = %d, expected 2", count)
+	}
+}
+
+// Bug 1060.
 func TestCallsPostponeOnlySessionOfSameConnectionByBoundedTime(t *testing.T) {
 	const step = 10 * time.Millisecond
 	gracePeriod := sessionTimeout(failoverTimeout).getGracePeriod()
