@@ -5,5 +5,5 @@
 - **Cause:** Their group had an undecided attempt, and was renewed in place while the channel was congested. Timely answers from an acceptor in the server's own rack ended that state for a moment.
   The terms then moved with 0.66 s left, which discarded the answers in the queue. The new group's last answer was 14 ms late.
 - **Fix:** Terms do not leave attempts behind while their last round is unanswered and fewer than three round trips are left (`Group.dependsOnPendingRound`).
-- **Test:** `TestScenarioFiles/narrow-takeover` failed without it. That depends on the seed: nine others lost no lease with or without waits at a majority.
+- **Test:** `TestGroupDoesNotMoveWhileDeadlineDependsOnPendingRound`. `TestScenarioFiles/narrow-takeover` failed without the fix on one seed of ten, and no longer does since later changes of its datagrams.
 - **Cost:** The attempt's record can gain one more first grant.
