@@ -69,8 +69,8 @@ func requireZero(description string, count int64) error {
 	return nil
 }
 
-// checkMarkedCount is requireZero for a known bug. It fails the test above maxCount, which is about three times the highest count seen.
-// Small changes of the datagrams move these counts by that factor.
+// checkMarkedCount is requireZero for a known bug. It fails the test above maxCount, which is above the count with the scenario's seed.
+// A higher count can be a regression, as after the fix of bug 746. Seeds differ widely, so compare the means of 15 or more.
 func checkMarkedCount(t *testing.T, description string, count, maxCount int64) error {
 	t.Helper()
 	if count > maxCount {
@@ -85,7 +85,7 @@ func TestDrainOnSaturatedCoresHandsOverInTime(t *testing.T) {
 	if err := requireZero("lost healthy leases", report.HealthyLeasesLost); err != nil {
 		t.Error(err)
 	}
-	testenv.ExpectFailure(t, 56, checkMarkedCount(t, "late handovers", report.Violations[checker.ReleaseAtOnce.String()], 4500))
+	testenv.ExpectFailure(t, 56, checkMarkedCount(t, "late handovers", report.Violations[checker.ReleaseAtOnce.String()], 2000))
 }
 
 func TestRetryStormOnSaturatedCoresKeepsPromises(t *testing.T) {
