@@ -29,6 +29,9 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	if err := t.raiseCounter(begun); err != nil {
 		return err
 	}
+	if err := t.writeDisk(func() error { return c.counter.syncBegun(begun) }); err != nil {
+		return err
+	}
 
 	stored, err := t.updateState(func(s *state) {
 		s.replicaSet, s.IsRebuilding = s.addLastWrite(t.inheritedWrite).beginAdvance(t.lease.Token(), a.target), false
@@ -71,7 +74,7 @@ func (t *Term) sendSet(mirrors []*mirror, set replicaSet, begun position, isReci
 // sendUpdate sends u concurrently to mirrors, which have the served data, and passes each result to record. It raises their
 // write counters, so that a copy is current only if checkOwnCounter would let it succeed this one.
 func (t *Term) sendUpdate(mirrors []*mirror, u update, record func(*mirrorState, error)) {
-	u.Acknowledged = t.owner.counter.getValue().Acknowledged
+	u.Acknowledged, u.Inherited = t.owner.counter.getValue().Acknowledged, t.inheritedWrite
 	u.Begun.raiseTo(u.Acknowledged)
 	var calls sync.WaitGroup
 	for _, m := range mirrors {

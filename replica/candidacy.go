@@ -80,6 +80,7 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, e
 	term := &Term{owner: c, lease: lease, contacted: make(chan struct{})}
 	err = term.accessDisk(func() error {
 		_, err := c.fence.OpenSession(lease.Token())
+		term.inheritedWrite = c.counter.getLastWriteOfTerm(c.state.getSnapshot().Generation.Token)
 		return err
 	})
 	if err != nil {
@@ -87,7 +88,6 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, e
 		return nil, err
 	}
 	c.staleGeneration.Store(nil)
-	term.inheritedWrite = c.counter.getCompleteBegun()
 	term.mirrors = newMirrorSet(c.state.getSnapshot().state, *c.version.Load(), c.term.Load().listEqualVersions())
 	return term, nil
 }

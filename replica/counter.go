@@ -14,11 +14,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// A counter file has a counterRecord in each of two blocks. The first gets every change, and the second only those of syncFloor.
-// One more byte follows the first record if counterFile.isComplete is set.
+// A counter file has a counterRecord in each of three blocks. The first gets every change, the second only those of syncFloor,
+// and the third those of syncBegun. If counterFile.isComplete is set, the byte 1 and counterFile.inherited follow the first record.
 const (
 	uncheckedCounterFormat, counterFormat    = 1, 2
 	latestCounterOffset, syncedCounterOffset = 0, fileBlockSize
+	begunCounterOffset                       = 2 * fileBlockSize
 )
 
 // position orders the writes of a volume. Sequence counts those of the term with Token from 1.
@@ -101,13 +102,18 @@ func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.C
 
 // counterFile is a writeCounter beside the data. Begun is synced before a write is answered. A power loss can lower the other
 // fields, and a damaged block all of them. The copy then waits for a resynchronization by the witness, which is safe.
+//
+// After a crash at any point, getLastWriteOfTerm must return the copy's last write in the term of its stored generation.
+// The block that moves Begun to a later term therefore also has that write, until an advance stores it in LastSequences.
 type counterFile struct {
 	file *os.File
 	// blocks is file.
 	blocks blockFile
-	// mutex orders the writes of the first block. A reader of value does not wait for the disk.
+	// mutex orders the writes of the first block, and guards inherited. A reader of value does not wait for the disk.
 	mutex sync.Mutex
 	value atomic.Pointer[writeCounter]
+	// inherited is Term.inheritedWrite of the term of Begun, or zero if that is unknown.
+	inherited position
 	// floor belongs to syncFloor.
 	floor counterFloor
 	// isComplete means that only a rollback takes Begun below a write that the copy has answered. The loss of the first block
@@ -125,8 +131,8 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	}
 	f := &counterFile{file: file, blocks: diskFile{file}}
 	diskFile{file}.disableReadahead()
-	f.isComplete.Store(len(readBlock(file, latestCounterOffset)) > binary.Size(counterRecord{}))
 	value, err := loadCounter(file)
+	f.loadTrailer(value.Begun.Token)
 	if err == nil { // This migrates or repairs the blocks, and allocates them, which a full file system would refuse to a later write.
 		err = errors.Join(f.writeRecord(latestCounterOffset, value), f.writeRecord(syncedCounterOffset, value))
 	}
@@ -137,7 +143,17 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	return f, nil
 }
 
-// loadCounter ignores a damaged block. It fails if the disk has an error and neither block is intact, because the error may be transient.
+// loadTrailer sets isComplete and inherited, unless the first block is from a term before that with token.
+func (f *counterFile) loadTrailer(token uint64) {
+	var record counterRecord
+	payload, recordSize := readBlock(f.file, latestCounterOffset), binary.Size(record)
+	if len(payload) > recordSize && decodeFixedSize(payload, &record) && record.Value.Begun.Token == token {
+		f.isComplete.Store(true)
+		decodeFixedSize(payload[recordSize+1:], &f.inherited)
+	}
+}
+
+// loadCounter ignores a damaged block. It fails if the disk has an error and no block is intact, because the error may be transient.
 func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 	var old uncheckedCounterRecord
 	data := make([]byte, binary.Size(old)+1)
@@ -145,7 +161,7 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 	if size == binary.Size(old) && decodeFixedSize(data, &old) && old.Format == uncheckedCounterFormat {
 		return writeCounter{Begun: old.Begun, Acknowledged: old.Acknowledged, PrimaryToken: old.PrimaryToken, CheckpointCount: old.CheckpointCount}, nil
 	}
-	for _, offset := range []int64{latestCounterOffset, syncedCounterOffset} {
+	for _, offset := range []int64{latestCounterOffset, syncedCounterOffset, begunCounterOffset} {
 		var record counterRecord
 		if !decodeFixedSize(readBlock(file, offset), &record) {
 			continue
@@ -165,7 +181,7 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
 	payload := encodeFixedSize(counterRecord{counterFormat, value})
 	if offset == latestCounterOffset && f.isComplete.Load() {
-		payload = append(payload, 1)
+		payload = append(append(payload, 1), encodeFixedSize(f.inherited)...)
 	}
 	return writeBlock(f.blocks, offset, payload)
 }
@@ -173,34 +189,51 @@ func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
 func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
 
 // raiseTo raises each field that is lower than that of floor.
-func (f *counterFile) raiseTo(floor writeCounter) error {
+func (f *counterFile) raiseTo(floor writeCounter) error { return f.raiseInTerm(floor, position{}) }
+
+// raiseInTerm is raiseTo for a floor.Begun whose term has the Term.inheritedWrite inherited.
+func (f *counterFile) raiseInTerm(floor writeCounter, inherited position) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.storeFloor(floor, syncLater)
+	return f.storeFloor(floor, inherited, syncLater)
 }
 
 // syncBegun returns once Begun is durable up to begun, which it has reached. No answered write may be later than Begun.
+// The start of a term needs no sync once the counter is complete.
 func (f *counterFile) syncBegun(begun position) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
-	if begun.Sequence == 0 || !f.syncedBegun.isBefore(begun) {
+	if begun.Sequence == 0 && f.isComplete.Load() || !f.syncedBegun.isBefore(begun) {
 		return nil
 	}
 	f.isComplete.Store(true)
-	begun = f.getValue().Begun
+	value := f.getValue()
+	// The third block keeps an outdated first block from passing for a rollback. A full file system may refuse it.
+	_ = f.writeRecord(begunCounterOffset, value)
 	if err := errors.Join(f.raiseTo(writeCounter{}), f.blocks.syncData()); err != nil { // A failed sync leaves the page clean.
 		return err
 	}
-	f.syncedBegun = begun
+	f.syncedBegun = value.Begun
 	return nil
 }
 
-// getCompleteBegun returns a position that no answered write follows, or zero if that is unknown.
-func (f *counterFile) getCompleteBegun() position {
+// getLastWriteOfTerm returns a position that no answered write of the term with token follows, or zero if that is unknown.
+func (f *counterFile) getLastWriteOfTerm(token uint64) position {
 	if !f.isComplete.Load() {
 		return position{}
 	}
-	return f.getValue().Begun
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch begun := f.getValue().Begun; {
+	case begun.Token < token:
+		return position{Token: token}
+	case begun.Token == token:
+		return begun
+	case f.inherited.Token == token:
+		return f.inherited
+	default:
+		return position{}
+	}
 }
 
 // recordAcknowledgment syncs the first acknowledgment of each term, so that Term.hasDiverged sees it after a power loss.
@@ -211,19 +244,22 @@ func (f *counterFile) recordAcknowledgment(acknowledged position) error {
 	if f.getValue().Acknowledged.Token < acknowledged.Token {
 		mode = syncNow
 	}
-	return f.storeFloor(writeCounter{Acknowledged: acknowledged}, mode)
+	return f.storeFloor(writeCounter{Acknowledged: acknowledged}, position{}, mode)
 }
 
 // raiseDurably is raiseTo with a sync.
 func (f *counterFile) raiseDurably(floor writeCounter) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.storeFloor(floor, syncNow)
+	return f.storeFloor(floor, position{}, syncNow)
 }
 
-// storeFloor is raiseTo for a caller that holds mutex.
-func (f *counterFile) storeFloor(floor writeCounter, mode syncMode) error {
-	value := f.getValue()
+// storeFloor is raiseInTerm for a caller that holds mutex.
+func (f *counterFile) storeFloor(floor writeCounter, inherited position, mode syncMode) error {
+	value, previousInherited := f.getValue(), f.inherited
+	if value.Begun.Token < floor.Begun.Token {
+		f.inherited = inherited
+	}
 	value.raiseTo(floor)
 	err := f.writeRecord(latestCounterOffset, value)
 	if err == nil && mode == syncNow {
@@ -231,17 +267,23 @@ func (f *counterFile) storeFloor(floor writeCounter, mode syncMode) error {
 	}
 	if err == nil {
 		f.value.Store(&value)
+	} else {
+		f.inherited = previousInherited
 	}
 	return err
 }
 
-// syncFloor makes the current value durable in both blocks, unless it has the floor of the last call. Calls must not overlap.
+// syncFloor makes the current value durable in the second block, unless it has the floor of the last call. Calls must not overlap.
 func (f *counterFile) syncFloor() (counterFloor, error) {
-	if value := f.getValue(); value.getFloor() != f.floor {
+	if wasComplete, value := f.isComplete.Load(), f.getValue(); value.getFloor() != f.floor {
 		if err := errors.Join(f.writeRecord(syncedCounterOffset, value), f.blocks.syncData()); err != nil {
 			return counterFloor{}, err
 		}
 		f.floor = value.getFloor()
+		if wasComplete && f.syncMutex.TryLock() { // This spares syncBegun a sync, and does not wait for one.
+			f.syncedBegun.raiseTo(value.Begun)
+			f.syncMutex.Unlock()
+		}
 	}
 	return f.floor, nil
 }

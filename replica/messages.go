@@ -61,6 +61,8 @@ type update struct {
 	Set               *replicaSet        `json:"set,omitzero"`
 	Checkpoint        *checkpoint        `json:"checkpoint,omitzero"`
 	Resynchronization *resynchronization `json:"resynchronization,omitzero"`
+	// Inherited is the primary's Term.inheritedWrite.
+	Inherited position `json:"inherited,omitzero"`
 	// IsFirstAcknowledgment makes the copy sync Acknowledged.
 	IsFirstAcknowledgment bool `json:"is_first_acknowledgment,omitzero"`
 }
@@ -85,6 +87,8 @@ type mirroredWrite struct {
 	Acknowledged position `json:"acknowledged"`
 	// Finished is the last write up to which the primary had none in progress. A primary that acknowledges in any order omits it.
 	Finished position `json:"finished,omitzero"`
+	// Inherited is the primary's Term.inheritedWrite.
+	Inherited position `json:"inherited,omitzero"`
 }
 
 // sessionPayload travels in Session.ID, which every transport forwards. At most one field is set.

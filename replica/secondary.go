@@ -63,7 +63,7 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 			return err
 		}
 		begun := c.appliedWrites.addWrite(*w)
-		if err := c.counter.raiseTo(writeCounter{Begun: begun, Acknowledged: w.Acknowledged}); err != nil {
+		if err := c.counter.raiseInTerm(writeCounter{Begun: begun, Acknowledged: w.Acknowledged}, w.Inherited); err != nil {
 			return err
 		}
 		return c.counter.syncBegun(begun)
@@ -119,10 +119,13 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		if err := c.updateCounter(u); err != nil {
 			return err
 		}
-		if err := c.counter.syncBegun(u.Begun); err != nil {
-			return err
+		// storeLogRecord syncs the counter before the state, and the timeout of an update allows for only one such sync.
+		if c.host.log == nil || !c.counter.isComplete.Load() {
+			if err := c.counter.syncBegun(u.Begun); err != nil {
+				return err
+			}
 		}
-		return c.state.change(func(s *state) {
+		err := c.state.change(func(s *state) {
 			if r := u.Resynchronization; r != nil {
 				c.setVersion(dataVersion(session.ID))
 				s.Checkpoints = s.Checkpoints.markRegions(r.Regions)
@@ -137,6 +140,10 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 				c.servedBlocks.resetBase(s.Generation, c.counter.getValue().Acknowledged)
 			}
 		})
+		if err != nil {
+			return err
+		}
+		return c.counter.syncBegun(u.Begun)
 	})
 }
 
@@ -145,7 +152,7 @@ func (c *Copy) updateCounter(u update) error {
 	case u.IsFirstAcknowledgment:
 		return c.counter.raiseDurably(floor)
 	case counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged):
-		return c.counter.raiseTo(floor)
+		return c.counter.raiseInTerm(floor, u.Inherited)
 	default:
 		return nil
 	}

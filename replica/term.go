@@ -17,7 +17,7 @@ var ErrNotPrimary = errors.New("replica: the term has ended")
 type Term struct {
 	owner *Copy
 	lease *volease.Lease
-	// inheritedWrite is counterFile.getCompleteBegun at the start of the term.
+	// inheritedWrite is counterFile.getLastWriteOfTerm for the generation at the start of the term.
 	inheritedWrite position
 	// contacted is closed once each peer has had its first chance to stay in the replica set.
 	contacted chan struct{}
@@ -89,7 +89,7 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	w := mirroredWrite{Extent: extent, Acknowledged: t.owner.counter.getValue().Acknowledged}
+	w := mirroredWrite{Extent: extent, Acknowledged: t.owner.counter.getValue().Acknowledged, Inherited: t.inheritedWrite}
 	err := t.owner.fence.Admit(session, func() error {
 		if err := t.checkHeld(); err != nil {
 			return err
@@ -155,7 +155,9 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 }
 
 func (t *Term) raiseCounter(begun position) error {
-	return t.writeDisk(func() error { return t.owner.counter.raiseTo(writeCounter{Begun: begun, PrimaryToken: begun.Token}) })
+	return t.writeDisk(func() error {
+		return t.owner.counter.raiseInTerm(writeCounter{Begun: begun, PrimaryToken: begun.Token}, t.inheritedWrite)
+	})
 }
 
 // commitRequest ensures that every later primary has this copy's data of extent. It advances until isCommitted

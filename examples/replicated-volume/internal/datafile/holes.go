@@ -34,6 +34,12 @@ func isUnallocated(file device, offset int64) bool {
 	return errno == 0 && (request.mappedCount == 0 || isDelayed)
 }
 
+// isHole reports whether file has no data in size bytes from offset. Written zeros are data.
+func isHole(file device, offset, size int64) bool {
+	dataOffset, err := unix.Seek(int(file.Fd()), offset, unix.SEEK_DATA)
+	return err == nil && dataOffset >= offset+size
+}
+
 // zeroUnallocatedBlocks reports whether it has made a block of damage readable. After a failed write to a hole, ext4 can fail
 // each read of that block until a remount, after which it has zeros.
 func (f *File) zeroUnallocatedBlocks(damage *DamageError) (isChanged bool) {

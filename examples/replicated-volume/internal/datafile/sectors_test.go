@@ -302,3 +302,17 @@ func TestImportedImageGetsChecksums(t *testing.T) {
 	runScript(t, directory, "printf x | dd of=data conv=notrunc")
 	requireError(t, requireDamage(t, loadFile(t, directory), 0, 1), ErrChecksum.Error())
 }
+
+// Bug 1027. d0ca6e42 has stored zeros with an entry of zeros, which is also that of an unwritten sector.
+func TestScrubAddsTagsToWrittenZerosButNotToHole(t *testing.T) {
+	f, _ := createFile(t)
+	zeros := make([]byte, blockSize)
+	requireNoError(t, f.Verify(zeros, 0))
+	if f.hasMatchingTags(computeEntries(zeros), 0) {
+		t.Fatal("a hole has tags after a scrub, expected none")
+	}
+	_, err := f.data.WriteAt(zeros, 0)
+	requireNoError(t, errors.Join(err, f.Verify(zeros, 0)))
+	_, err = f.data.WriteAt([]byte("x"), 0)
+	requireNoError(t, errors.Join(err, f.Restore(requireDamage(t, f, 0, 1), zeros[:SectorSize])))
+}

@@ -92,7 +92,8 @@ func (f *File) Verify(buffer []byte, offset int64) error {
 	defer f.writeMutex.Unlock()
 	entries, err := f.checksums.readEntries(len(buffer), offset)
 	f.checksums.markWritten(entries, offset)
-	if slices.ContainsFunc(entries, func(e entry) bool { return e != entry{} }) { // The tags of unwritten data stay a hole.
+	hasData := slices.ContainsFunc(entries, func(e entry) bool { return e != entry{} }) || !isHole(f.data, offset, int64(len(buffer)))
+	if err == nil && hasData { // The tags of unwritten data stay a hole.
 		_ = f.updateTags(entries, offset) // The data is intact, and the next scrub repeats it.
 	}
 	return err

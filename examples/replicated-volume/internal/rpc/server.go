@@ -17,8 +17,18 @@ const heartbeatInterval = HeartbeatTimeout / 4
 // Method implements one call, and is its HTTP handler.
 type Method func(ctx context.Context, argument Message) (Message, error)
 
+type writerKey struct{}
+
+// ReportSlowStep restarts the caller's timeout after a step that began at startTime, unless that was too short to matter.
+// Only the goroutine of a method without heartbeats may call it, with the ctx of that method.
+func ReportSlowStep(ctx context.Context, startTime time.Time) {
+	if writer, exists := ctx.Value(writerKey{}).(http.ResponseWriter); exists && time.Since(startTime) > progressPollInterval {
+		writer.WriteHeader(http.StatusProcessing)
+	}
+}
+
 func (m Method) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	result, err := m.handleRequest(request)
+	result, err := m.handleRequest(context.WithValue(request.Context(), writerKey{}, writer), request)
 	if err == nil {
 		err = encodeMessage(writer.Header(), result)
 	}
@@ -29,7 +39,7 @@ func (m Method) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writeResponse(writer, http.StatusOK, result.Data)
 }
 
-func (m Method) handleRequest(request *http.Request) (Message, error) {
+func (m Method) handleRequest(ctx context.Context, request *http.Request) (Message, error) {
 	body, err := readBody(request.Body, request.ContentLength)
 	if err != nil {
 		return Message{}, err
@@ -38,7 +48,7 @@ func (m Method) handleRequest(request *http.Request) (Message, error) {
 	if err != nil {
 		return Message{}, err
 	}
-	return m(request.Context(), argument)
+	return m(ctx, argument)
 }
 
 // WithHeartbeats returns a handler that sends interim responses while m runs. The caller's timeout then covers the

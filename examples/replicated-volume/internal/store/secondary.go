@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 )
@@ -37,8 +38,13 @@ func (s *server) serveHostCall(ctx context.Context, argument rpc.Message) (resul
 	return result, err
 }
 
-func (c *volumeCopy) serveMirrorWrite(_ context.Context, argument rpc.Message) (rpc.Message, error) {
-	return rpc.Message{}, c.local.ApplyWrite(argument.Session, func() error { return c.data.Write(argument.Data, argument.Offset) })
+// serveMirrorWrite gives the sync of the write counter, which follows the data, a peer timeout of its own.
+func (c *volumeCopy) serveMirrorWrite(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	startTime := time.Now()
+	return rpc.Message{}, c.local.ApplyWrite(argument.Session, func() error {
+		defer rpc.ReportSlowStep(ctx, startTime)
+		return c.data.Write(argument.Data, argument.Offset)
+	})
 }
 
 // serveBeginResynchronization gets a size only if the whole volume will be compared, because a change of size loses the data.
