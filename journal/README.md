@@ -11,6 +11,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [The failures without a bug file](checks/known-failures.md) are each assigned, and [the checks' excuses](decisions/narrower-excuses.md) are narrower.
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
+[The check of the limits](checks/limits-under-crash-loops.md) lists what crash loops do to each bounded table.
 
 ## Decisions
 
@@ -141,7 +142,6 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
-  [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
@@ -409,7 +409,9 @@ the history of expirations.
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
-  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md), [972](bugs/fixed/bug-972-recovery-after-acceptor-restart.md)
+  [981](bugs/fixed/bug-981-recovery-misses-running-servers.md), [987](bugs/fixed/bug-987-recovery-misses-informed-server.md), [972](bugs/fixed/bug-972-recovery-after-acceptor-restart.md),
+  [1002](bugs/fixed/bug-1002-recovery-accepts-any-confirmation.md), [1003](bugs/fixed/bug-1003-recovery-ignores-replacements.md), [1004](bugs/fixed/bug-1004-second-round-keeps-deletion.md),
+  [1005](bugs/fixed/bug-1005-rotation-skips-unknown-acceptor.md)
 - **One volume could get two IDs:** [704](bugs/fixed/bug-704-idempotency-key-gives-second-id.md),
   [705](bugs/fixed/bug-705-import-gives-second-id.md), [706](bugs/fixed/bug-706-members-without-vote-count-as-evidence.md),
   [862](bugs/fixed/bug-862-deletion-uses-outdated-map.md), [923](bugs/fixed/bug-923-import-variants-give-second-id.md),
@@ -448,6 +450,8 @@ the history of expirations.
   [913](bugs/fixed/bug-913-partition-aborts-pinned-wave.md), [984](bugs/fixed/bug-984-rotation-misses-server-with-members-keyring.md)
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md)
+- **A cost or a limit held only for small sizes:** [1180](bugs/fixed/bug-1180-large-volume-ends-term.md), [1181](bugs/fixed/bug-1181-large-rebuild-never-ends.md),
+  [1182](bugs/fixed/bug-1182-full-agent-exits-late.md), [1183](bugs/fixed/bug-1183-json-response-exceeds-limit.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)
@@ -459,7 +463,8 @@ the history of expirations.
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
-  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md)
+  [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),
+  [1160](bugs/fixed/bug-1160-exited-watchers-displace-live-watch.md), [1161](bugs/fixed/bug-1161-exited-watchers-fill-wait-table.md)
 - **Dead entries or unbounded steps delayed live ones:** [722](bugs/fixed/bug-722-crash-loops-disable-failover.md),
   [723](bugs/fixed/bug-723-large-move-ends-leases.md),
   [724](bugs/fixed/bug-724-volume-floors-stall-acceptors.md), [725](bugs/fixed/bug-725-large-client-pauses-other-sessions.md),
