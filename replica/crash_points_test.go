@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+const witnessWriteCount, maxOperationCount = 2, 11
+
 // crashingDisk crashes a process before the disk operation with which remainingCount becomes negative.
 type crashingDisk struct {
 	blockFile
@@ -69,37 +71,38 @@ func (s *testServer) writeUntilCrash(operationCount int32, losesPower bool) bool
 // value would refuse a without a rollback, and a higher or no value would overwrite the writes that only a has.
 func TestDivergenceCheckIsExactAtEveryCrashPoint(t *testing.T) {
 	t.Parallel()
-	const writeCount = 2
-	for snapshotIndex := range writeCount + 1 {
+	for snapshotIndex := range witnessWriteCount + 1 {
 		for _, losesPower := range []bool{false, true} {
 			t.Run(fmt.Sprintf("snapshot after %d writes, power loss %t", snapshotIndex, losesPower), func(t *testing.T) {
 				t.Parallel()
-				const maxOperationCount = 11
 				for operationCount := range int32(maxOperationCount + 1) {
-					t.Run(fmt.Sprint(operationCount), func(t *testing.T) {
-						a, b := createPair(t, modeFiles)
-						term := a.waitForCompleteTerm()
-						requireError(t, term.advanceUnless(t.Context(), func() bool { return false }), nil)
-						restore := b.takeSnapshot()
-						for index := 1; index <= writeCount; index++ {
-							if term.requireWrite(0, int64(index)); index == snapshotIndex {
-								restore = b.takeSnapshot()
-							}
-						}
-						a.crashProcess()
-						restore()
-						for range 2 {
-							if !b.writeUntilCrash(operationCount, losesPower) && operationCount == maxOperationCount {
-								t.Errorf("a first write takes more than maxOperationCount = %d disk operations", maxOperationCount)
-							}
-						}
-						requireEqual(t, "a is resynchronized", continueWithoutWitness(a, b) == PeerCurrent, snapshotIndex == writeCount)
-						requireEqual(t, "block 0 of a", a.blocks[0].Load(), writeCount)
-					})
+					t.Run(fmt.Sprint(operationCount), func(t *testing.T) { checkCrashPoint(t, snapshotIndex, operationCount, losesPower) })
 				}
 			})
 		}
 	}
+}
+
+func checkCrashPoint(t *testing.T, snapshotIndex int, operationCount int32, losesPower bool) {
+	t.Helper()
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	requireError(t, term.advanceUnless(t.Context(), func() bool { return false }), nil)
+	restore := b.takeSnapshot()
+	for index := 1; index <= witnessWriteCount; index++ {
+		if term.requireWrite(0, int64(index)); index == snapshotIndex {
+			restore = b.takeSnapshot()
+		}
+	}
+	a.crashProcess()
+	restore()
+	for range 2 {
+		if !b.writeUntilCrash(operationCount, losesPower) && operationCount == maxOperationCount {
+			t.Errorf("a first write takes more than maxOperationCount = %d disk operations", maxOperationCount)
+		}
+	}
+	requireEqual(t, "a is resynchronized", continueWithoutWitness(a, b) == PeerCurrent, snapshotIndex == witnessWriteCount)
+	requireEqual(t, "block 0 of a", a.blocks[0].Load(), witnessWriteCount)
 }
 
 // Bug 1024. Two copies are rolled back, and the secondary takes over before the first advance has reached it.
