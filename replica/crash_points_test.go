@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -120,13 +121,19 @@ func TestSecondaryKeepsInheritedWriteOfInterruptedTerm(t *testing.T) {
 			a.crashProcess()
 			restoreB()
 			restoreC()
+			c.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+				if message == "write" && r.Update.Begun.Token > term.lease.Token() {
+					return nil // The write must be the first message that raises the counter.
+				}
+				return handle()
+			})
 			c.openCopy()
-			term = b.waitForTerm()
-			requireError(t, waitForClose(t.Context(), term.contacted), nil)
+			next := b.waitForTerm()
+			requireError(t, waitForClose(t.Context(), next.contacted), nil)
 			if message == "update" {
-				term.sendUpdate(term.listCurrentMirrors([]string{c.name}), update{Begun: term.getLastPosition()}, func(*mirrorState, error) {})
+				next.sendUpdate(next.listCurrentMirrors([]string{c.name}), update{Begun: next.getLastPosition()}, func(*mirrorState, error) {})
 			}
-			term.interruptWrite(4, 1, c)
+			next.interruptWrite(4, 1, c)
 			continueWithoutWitness(a, c)
 			requireEqual(t, "block 0 of a", a.blocks[0].Load(), 2)
 		})
@@ -153,6 +160,7 @@ func TestPromotedRollbackResynchronizesReturningCopy(t *testing.T) {
 	a.crashProcess()
 	restore()
 	requireError(t, b.openCopy().Promote(t.Context()), nil)
+	b.getCopy().counter.isComplete.Store(false) // With a complete counter, the next term also prunes LastSequences.
 	requireEqual(t, "the state of a", continueWithoutWitness(a, b), PeerCurrent)
 }
 
