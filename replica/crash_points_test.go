@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -108,36 +107,37 @@ func checkCrashPoint(t *testing.T, snapshotIndex int, operationCount int32, lose
 
 // Bug 1024. Two copies are rolled back, and the secondary takes over before the first advance has reached it.
 func TestSecondaryKeepsInheritedWriteOfInterruptedTerm(t *testing.T) {
-	t.Parallel()
-	for _, message := range []string{"write", "update"} {
-		t.Run(message, func(t *testing.T) {
-			v := newTestVolume(t, modeFiles, 4*time.Second)
-			v.createCopies(3)
-			a, b, c := v.servers[0], v.servers[1], v.servers[2]
-			term := a.waitForCompleteTerm()
-			term.requireWrite(0, 1)
-			restoreB, restoreC := b.takeSnapshot(), c.takeSnapshot()
-			term.requireWrite(0, 2)
-			a.crashProcess()
-			restoreB()
-			restoreC()
-			c.interceptCalls(func(_ context.Context, r request, handle func() error) error {
-				if message == "write" && r.Update.Begun.Token > term.lease.Token() {
-					return nil // The write must be the first message that raises the counter.
-				}
-				return handle()
-			})
-			c.openCopy()
-			next := b.waitForTerm()
-			requireError(t, waitForClose(t.Context(), next.contacted), nil)
-			if message == "update" {
-				next.sendUpdate(next.listCurrentMirrors([]string{c.name}), update{Begun: next.getLastPosition()}, func(*mirrorState, error) {})
-			}
-			next.interruptWrite(4, 1, c)
-			continueWithoutWitness(a, c)
-			requireEqual(t, "block 0 of a", a.blocks[0].Load(), 2)
-		})
-	}
+	v := newTestVolume(t, modeFiles, 4*time.Second)
+	v.createCopies(3)
+	a, b, c := v.servers[0], v.servers[1], v.servers[2]
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	restoreB, restoreC := b.takeSnapshot(), c.takeSnapshot()
+	term.requireWrite(0, 2)
+	a.crashProcess()
+	restoreB()
+	restoreC()
+	c.openCopy()
+	term = b.waitForTerm()
+	requireError(t, waitForClose(t.Context(), term.contacted), nil)
+	term.sendUpdate(term.listCurrentMirrors([]string{c.name}), update{Begun: term.getLastPosition()}, func(*mirrorState, error) {})
+	term.interruptWrite(4, 1, c)
+	continueWithoutWitness(a, c)
+	requireEqual(t, "block 0 of a", a.blocks[0].Load(), 2)
+}
+
+// Bug 1024.
+func TestMirroredWriteStoresInheritedWrite(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	a.crashProcess()
+	w := mirroredWrite{Extent: getBlockExtent(4), Position: position{Token: term.lease.Token() + 1, Sequence: 1}, Inherited: term.getLastPosition()}
+	session, err := b.getCopy().fence.OpenSession(w.Position.Token)
+	requireError(t, err, nil)
+	requireError(t, b.getCopy().ApplyWrite(session.addPayload(sessionPayload{Write: &w}), b.buildWrite(4, 1)), nil)
+	b.crashProcess()
+	requireEqual(t, "the last write of the first term", b.openCopy().counter.getLastWriteOfTerm(w.Inherited.Token), w.Inherited)
 }
 
 // Bug 902. LastSequences gets the inherited write only with the first advance.

@@ -49,7 +49,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"an update syncs the counter twice", "counter.go", "f.syncedBegun.raiseTo(value.Begun)", "", "UpdateSyncsCounterOnce"},
 		{"a restart forgets the inherited write", "counter.go", "decodeFixedSize(payload[recordSize+1:], &f.inherited)", "", "DivergenceCheckIsExact"},
 		{"a counter is incomplete before a write", "counter.go", "== 0 && f.isComplete.Load() ||", "== 0 ||", "DivergenceCheckIsExact"},
-		{"a write carries no inherited write", "secondary.go", "w.Inherited)", "position{})", "SecondaryKeepsInherited"},
+		{"a write carries no inherited write", "secondary.go", "w.Inherited)", "position{})", "MirroredWriteStoresInherited"},
 		{"an update carries no inherited write", "secondary.go", "u.Inherited)", "position{})", "SecondaryKeepsInherited"},
 		{"one block has the last write", "counter.go", "_ = f.writeRecord(begunCounterOffset, value)", "", "OutdatedCounterBlock"},
 		{"only an advance reveals a skipped write", "resynchronize.go", ".addLastWrite(t.inheritedWrite), r", ".replicaSet, r", "SkippedWriteIsDetected"},
