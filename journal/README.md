@@ -142,6 +142,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
+- **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
@@ -430,7 +431,8 @@ the history of expirations.
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1080](bugs/fixed/bug-1080-standby-fails-with-holder.md),
   [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
-  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
+  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md),
+  [1085](bugs/fixed/bug-1085-map-starts-fallback-without-reach.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
@@ -447,7 +449,7 @@ the history of expirations.
 - **A slow node was given more work:** [720](bugs/fixed/bug-720-starved-host-collapses.md),
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md)
 - **A cost or a limit held only for small sizes:** [1180](bugs/fixed/bug-1180-large-volume-ends-term.md), [1181](bugs/fixed/bug-1181-large-rebuild-never-ends.md),
-  [1182](bugs/fixed/bug-1182-full-agent-exits-late.md), [1183](bugs/fixed/bug-1183-json-response-exceeds-limit.md)
+  [1182](bugs/fixed/bug-1182-full-agent-exits-late.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)

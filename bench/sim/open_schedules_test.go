@@ -11,7 +11,8 @@ import (
 )
 
 // Each file is a reduced random schedule that breaks P4, P5 or P7. Its summary names the cause. Those in this test do so with
-// fewer than one seed in ten, so any change of the datagrams can hide them.
+// fewer than one seed in ten, so any change of the datagrams can hide them. That is the only reason for the intermittent marks:
+// with its own seed, each has the same result in every run of one commit.
 func TestRareOpenSchedulesBreakOnlyProgress(t *testing.T) {
 	runOpenSchedules(t, "open", func(t *testing.T, path string) {
 		t.Helper()

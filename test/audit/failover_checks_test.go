@@ -17,6 +17,8 @@ const (
 	// maxPromptDelay for each of the eight wake-ups from the beacon to the client's record.
 	promisedFailoverTime = 600 * time.Millisecond
 	failoverLimit        = promisedFailoverTime + 8*maxPromptDelay
+	// minJudgedCount is the minimum sample for promisedFailoverTime. If mayDelayFailover leaves fewer takeovers, all of them count.
+	minJudgedCount = 10
 	// maxTimeoutDecay is the time after a server's pause in which its failover timeout can still be longer (F14).
 	maxTimeoutDecay = 5 * time.Second
 	// settleDuration is the time without faults after which a server is expected to have a monitor again.
@@ -89,7 +91,11 @@ func (h *history) checkFailoverTime(r *result) {
 			}
 		})
 	}
-	for limit, sample := range map[time.Duration][]time.Duration{failoverLimit: delays, promisedFailoverTime: judgedDelays} {
+	promisedSample := judgedDelays
+	if len(judgedDelays) < minJudgedCount && len(delays) >= minJudgedCount {
+		promisedSample = delays
+	}
+	for limit, sample := range map[time.Duration][]time.Duration{failoverLimit: delays, promisedFailoverTime: promisedSample} {
 		if slices.Sort(sample); len(sample) > 0 {
 			median := sample[len(sample)/2]
 			r.expect(median <= limit, 0, h.Start, "the median of %d takeovers came %s after the fault, expected at most %s", len(sample), median, limit)

@@ -38,6 +38,8 @@ var mutants = []mutation.Mutant{
 		replace("liveness/tracker", "paxoslease.ComputeSupport(message.SentAt, ", "paxoslease.ComputeSupport(message.SentAt.Add(t.config.Timeout/50), ")),
 	detectByTrace("F1 gap between monitors", "TestReportOfFormerMonitorFallsIntoLapse", overlap,
 		replace("liveness/beacon", "b.gapEnd = b.sentAt.Add(b.sentTimeout)", "")),
+	detectByTrace("F1 length of the gap", "TestReportOfFormerMonitorFallsIntoLapse", "the gap between monitors is",
+		replace("liveness/beacon", "b.sentAt.Add(b.sentTimeout)", "b.sentAt.Add(b.sentTimeout - time.Millisecond)")),
 	detectByTrace("F2 lapse", "TestBeaconReplyAloneResumesNoTerm", overlap,
 		replace("liveness/transitions", "lastLapse: lastLapse}", "lastLapse: min(lastLapse, t.GetLease().lastLapse)}")),
 	detectByTrace("F3 timeout", "TestSlowHolderStopsBeforeFastMonitorReports", overlap,

@@ -167,11 +167,31 @@ func TestHolderThatOnlyTransmitsStopsBeforeItIsReported(t *testing.T) {
 	})
 }
 
+// Bug 1085. The map arrives by TCP, and moves the monitor into the holder's rack.
+func TestNewMapDoesNotDelayFailoverOfHolderThatOnlyTransmits(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		former := p.findMonitor()
+		moved, err := p.Map.DeriveNext(func(next *placement.Map) {
+			index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
+			next.Acceptors[index].Location = holderLocation
+		})
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		p.Block(to(p.holder))
+		p.RunFor(300 * time.Millisecond)
+		p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+		p.waitForTakeover()
+	})
+}
+
 // cutOffFromFormerMonitor delays the monitor's replies by replyDelay, which also raises the timeout, until the holder selects another
 // monitor. That is then all that it reaches, until the standby holds.
 func (p *pair) cutOffFromFormerMonitor(replyDelay time.Duration) {
 	p.t.Helper()
 	former := p.findMonitor()
+	beacons := p.Capture(from(p.holder), withKind(wire.KindBeacon))
 	p.Block(involving(p.holder), outsideLivenessLayer)
 	p.Block(from(p.holder), withKind(wire.KindDeregister))
 	p.Block(from(former), to(p.holder), inLivenessLayer, func(packet testbed.Packet) bool {
@@ -184,6 +204,26 @@ func (p *pair) cutOffFromFormerMonitor(replyDelay time.Duration) {
 		p.t.Fatal("the holder has kept its slow monitor")
 	}
 	p.RunFor(time.Second)
+	p.checkGapBetweenMonitors(beacons.Packets)
+}
+
+// checkGapBetweenMonitors fails if a beacon left within the timeout of the last one to another monitor (F1). An overlap
+// would show only a larger error, because a slow monitor has not answered its last beacon.
+func (p *pair) checkGapBetweenMonitors(beacons []testbed.Packet) {
+	p.t.Helper()
+	changeCount := 0
+	for index := 1; index < len(beacons); index++ {
+		previous, entries := beacons[index-1].Decode()
+		if next, _ := beacons[index].Decode(); next.Receiver != previous.Receiver {
+			changeCount++
+			if gap := next.SentAt.Sub(previous.SentAt); gap < entries[0].Duration {
+				p.t.Errorf("the gap between monitors is %s, expected at least %s", gap, entries[0].Duration)
+			}
+		}
+	}
+	if changeCount == 0 {
+		p.t.Errorf("all %d beacons have the same receiver, expected a change of the monitor", len(beacons))
+	}
 }
 
 func TestReportOfFormerMonitorFallsIntoLapse(t *testing.T) {

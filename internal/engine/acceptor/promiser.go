@@ -254,10 +254,14 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 	}
 }
 
-// findReportReview returns by when the report of a first waiter that has failed together with the holder arrives (F5), or
+// findReportReview returns when to check for the report of a first waiter that has failed with or shortly after the holder (F5), or
 // clock.Never. The next waiter then need not wait for its turn.
 func (p *promiser) findReportReview(now clock.Instant, c *cursor, v *vacancy) clock.Instant {
-	if reviewAt := v.freeAt.Add(timing.BeaconPeriod + timing.MaxBeaconDelay); now < reviewAt && p.store.hasExpiredEarly(c) {
+	reviewAt := v.freeAt.Add(timing.BeaconPeriod + timing.MaxBeaconDelay)
+	if now >= reviewAt {
+		reviewAt = now.Add(timing.BeaconPeriod)
+	}
+	if reviewAt < v.freeAt.Add(timing.SecondWaiterDelay) && p.store.hasExpiredEarly(c) {
 		return reviewAt
 	}
 	return clock.Never

@@ -602,6 +602,19 @@ func TestFailoverPassesStandbyThatFailsWithHolder(t *testing.T) {
 	})
 }
 
+// Bug 1080. The report of the first standby can also follow the members' first review of the free record.
+func TestFailoverPassesStandbyThatFailsAfterHolder(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		first := p.standby
+		p.waiting = p.AddServer("second", enableFailover).Acquire(p.held.Volume, func(claim *proposer.Claim) { claim.Rank = 1 })
+		p.RunFor(time.Second)
+		p.holder.Stop()
+		p.RunFor(timing.BeaconPeriod + 20*time.Millisecond)
+		first.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
 func TestFailoverAfterCrashOfHolderAndMonitor(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		p.findMonitor().Stop()

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const defaultReceiveLimit = 4 << 20
@@ -24,6 +27,7 @@ func TestLargestUnaryResponsesFitDefaultReceiveLimit(t *testing.T) {
 		LeaseId: 1, State: stateHeld, Reason: reasonNoStandby, Token: paxoslease.MaxCounter, Version: math.MaxUint64, GenerationPublished: true,
 		ValidForMs: math.MaxUint32, DeadlineBoottimeNs: math.MaxInt64, DeadlineMonotonicRawNs: math.MaxInt64, PeerQuestion: 1,
 	}
+	var sizeErrors []error
 	for _, response := range []proto.Message{
 		&voleasev1.LookupResponse{Holders: slices.Repeat([]*voleasev1.Holder{holder}, maxBatchSize)},
 		&voleasev1.LeaseResponse{Leases: slices.Repeat([]*voleasev1.Lease{lease}, maxBatchSize)},
@@ -33,8 +37,11 @@ func TestLargestUnaryResponsesFitDefaultReceiveLimit(t *testing.T) {
 		}
 		if encoded, _ := (jsonCodec{}).Marshal(response); len(encoded) > maxBatchSize<<10 {
 			t.Errorf("%T has %d bytes in JSON, expected at most 1 KiB for each of %d IDs", response, len(encoded), maxBatchSize)
+		} else if len(encoded) > defaultReceiveLimit {
+			sizeErrors = append(sizeErrors, fmt.Errorf("%T has %d bytes in JSON, expected at most %d", response, len(encoded), defaultReceiveLimit))
 		}
 	}
+	testenv.ExpectFailure(t, 1183, errors.Join(sizeErrors...))
 }
 
 func fillResponseField[T any](element T, estimateSize func(T) int) []T {
