@@ -154,3 +154,16 @@ func TestChangeOfCellKeepsManyLeasesOnNarrowLink(t *testing.T) {
 	}
 	c.requireHeld(claims...)
 }
+
+// Bug 1081. Until its first round, a lapse could end a term in a changed cell (F7).
+func TestNewTermIsRenewedRightAfterChangeOfItsCell(t *testing.T) {
+	c := &cell{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+	c.a = c.AddServer("a", func(config *clientengine.Config) { config.FailoverTimeout = 450 * time.Millisecond })
+	holder := c.a.Hold(volume)
+	members := c.Map.Cells[0].Members
+	c.changeMembers(members, members[:3])
+	c.RunFor(10 * time.Millisecond)
+	if timeLeft := holder.Expiry().Sub(c.a.Host().Now()); timeLeft < leaseDuration/2 {
+		t.Errorf("the new term has %s left, expected at least %s", timeLeft, leaseDuration/2)
+	}
+}
