@@ -51,8 +51,8 @@ func copyExistingAttributes(file *os.File, replacedPath string, replaced fs.File
 	if err := file.Chmod(replaced.Mode().Perm()); err != nil {
 		return err
 	}
-	// A user namespace cannot set an ACL with unmapped IDs, but the file may have inherited an equal one.
-	if aclErr != nil && !bytes.Equal(readACL(file), acl) {
+	// A user namespace gets EINVAL for an ACL with unmapped IDs. The file then keeps the one that it has inherited.
+	if aclErr != nil && !errors.Is(aclErr, unix.EINVAL) && !bytes.Equal(readACL(file), acl) {
 		return fmt.Errorf("copy the ACL of %s: %w", replaced.Name(), aclErr)
 	}
 	return nil

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -15,11 +17,11 @@ import (
 
 const aclAttribute = "system.posix_acl_access"
 
-// encodeReaderACL returns the ACL of a file with the mode 0600 after "setfacl -m u:UID:r" for this process's user.
-func encodeReaderACL() []byte {
+// encodeReaderACL returns the ACL of a file with the mode 0600 after "setfacl -m u:UID:r".
+func encodeReaderACL(uid int) []byte {
 	const noID = 1<<32 - 1
 	acl := binary.LittleEndian.AppendUint32(nil, 2)
-	for _, entry := range [][3]uint32{{1, 6, noID}, {2, 4, uint32(os.Getuid())}, {4, 0, noID}, {16, 4, noID}, {32, 0, noID}} {
+	for _, entry := range [][3]uint32{{1, 6, noID}, {2, 4, uint32(uid)}, {4, 0, noID}, {16, 4, noID}, {32, 0, noID}} {
 		acl = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(acl, entry[0]|entry[1]<<16), entry[2])
 	}
 	return acl
@@ -65,13 +67,45 @@ func TestReplacementHasExtendedAttributesOfReplacedFile(t *testing.T) {
 			if err := os.WriteFile(path, nil, 0o640); err != nil {
 				t.Fatal(err)
 			}
-			setAttribute(t, filepath.Dir(path), "system.posix_acl_default", encodeReaderACL())
+			setAttribute(t, filepath.Dir(path), "system.posix_acl_default", encodeReaderACL(os.Getuid()))
 			requireAttribute(aclAttribute, nil)
-			setAttribute(t, path, aclAttribute, encodeReaderACL())
-			requireAttribute(aclAttribute, encodeReaderACL())
+			setAttribute(t, path, aclAttribute, encodeReaderACL(os.Getuid()))
+			requireAttribute(aclAttribute, encodeReaderACL(os.Getuid()))
 			label := bytes.Repeat([]byte("label"), 100)
 			setAttribute(t, path, "user.label", label)
 			requireAttribute("user.label", label)
 		})
+	}
+}
+
+// Bug 1131.
+func TestUserNamespaceReplacesFileWithUnmappedIDInACL(t *testing.T) {
+	const pathVariable = "VOLEASE_TEST_REPLACED_PATH"
+	if path := os.Getenv(pathVariable); path != "" {
+		if err := atomicfile.Write(path, []byte("new"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	setAttribute(t, path, aclAttribute, encodeReaderACL(os.Getuid()+1))
+	var output bytes.Buffer
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env, command.Stdout = append(os.Environ(), pathVariable+"="+path), &output
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	if err := command.Start(); err != nil {
+		t.Skipf("this host allows no user namespace: %v", err)
+	}
+	if err := command.Wait(); err != nil {
+		t.Fatalf("%v: %s", err, &output)
+	}
+	if content, err := os.ReadFile(path); string(content) != "new" {
+		t.Errorf("ReadFile() = %q, %v, expected the new content", content, err)
 	}
 }

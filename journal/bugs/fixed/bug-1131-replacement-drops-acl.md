@@ -10,6 +10,9 @@
 label, where the process may, except capabilities and integrity hashes. This covers keys, configurations, map files, the inventory and a replica's
 files. An acceptor's state files are private, and keep nothing. No host with SELinux was available.
 
-**Test.** `TestReplacementHasExtendedAttributesOfReplacedFile`.
+**A regression of the first fix.** A second tester ran the store and `volume delete` in a user namespace, on files whose ACL named an unmapped account. Both failed, because
+Linux lets no such process set that ACL. The file now keeps the ACL that it inherits from its directory, as before the fix.
+
+**Tests.** `TestReplacementHasExtendedAttributesOfReplacedFile` and `TestUserNamespaceReplacesFileWithUnmappedIDInACL`.
 
 **Cost.** Four more system calls per replacement. A replica's files keep their attributes only while `/proc` is mounted.
