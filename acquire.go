@@ -51,7 +51,8 @@ func (c *Client) Acquire(ctx context.Context, id VolumeID, options ...AcquireOpt
 
 // TryAcquire is Acquire without waiting as a standby. It returns ErrHeld if another server or call
 // has the lease, and ErrUnavailable if no majority votes within about 2 s. While other candidates
-// compete for a lease that has no holder, it waits for its turn among them, for about 4 s at most.
+// compete for a lease that has no holder, it waits for its turn among them, for about 4 s at most,
+// and returns ErrHeld once one of them has proposed.
 func (c *Client) TryAcquire(ctx context.Context, id VolumeID, options ...AcquireOption) (*Lease, error) {
 	lease, err := c.acquire(ctx, id, true, options)
 	if lease == nil && err == nil {

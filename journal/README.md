@@ -146,6 +146,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
+- **Members cannot tell a new grant from a failing attempt:** [294](bugs/open/bug-294-stale-copy-starves-sole-copy.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
   [574](bugs/open/bug-574-renewal-overtakes-queued-release.md)
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
@@ -277,7 +278,7 @@ the history of expirations.
   [100](bugs/fixed/bug-100-hung-holder-wins-back.md), [114](bugs/fixed/bug-114-wrong-try-errors.md),
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
   [290](bugs/fixed/bug-290-abandoned-lease-returns-to-holder.md), [292](bugs/fixed/bug-292-try-yields-to-retrying-standby.md),
-  [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [294](bugs/fixed/bug-294-stale-copy-starves-sole-copy.md),
+  [293](bugs/fixed/bug-293-earlier-holder-loses-rank.md), [1041](bugs/fixed/bug-1041-try-waits-for-held-lease.md),
   [1040](bugs/fixed/bug-1040-handover-waits-behind-prepares.md),
   [300](bugs/fixed/bug-300-retrying-standby-starves-others.md), [313](bugs/fixed/bug-313-retrying-copy-starves-other-copy.md),
   [360](bugs/fixed/bug-360-cancelled-attempts-starve-standby.md), [438](bugs/fixed/bug-438-late-refusal-suppresses-propose.md)

@@ -88,14 +88,14 @@ func TestRemovingTryRuleFailsTrace(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("S8 try does not register", "TestTryIsAnsweredAtOnceWithoutRegistering", timeout,
 			disable("engine/acceptor/engine", "request.Flags.Has(wire.FlagTry)")),
-		detectByTrace("S8 try registers", "TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart", "no try",
-			replace("engine/proposer/answers", "p.registerTry(now, v)", "")),
-		detectByTrace("S8 try fails at a new term", "TestTryFailsAtOnceBeforeFirstRenewal", timeout,
-			force("engine/acceptor/prepare", "tombstone.IsWithdrawal")),
-		detectByTrace("S8 registered try withdraws", "TestRegisteredTryConfirmsNoTransferAndWithdraws", "waiters",
+		detectByTrace("S8 try registers", "TestTryOfLastHolderWinsAgainstRetryingStandbys", "no try",
+			replace("engine/proposer/answers", "p.registerTry(now, a)", "")),
+		detectByTrace("S8 try fails at a new term", "TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare", timeout,
+			replace("engine/acceptor/prepare", "case c.IsLive(now) &&", "case c.IsLive(now) && len(c.Tombstones) == 0 &&")),
+		detectByTrace("S8 registered try withdraws", "TestRegisteredTryFailsWhenStandbyWinsAndWithdraws", "waiters",
 			disable("engine/proposer/transitions", "v.claim.isRegistered")),
-		detectByTrace("S8 try is no standby", "TestRegisteredTryConfirmsNoTransferAndWithdraws", "Transfer",
-			force("engine/proposer/claim", "!c.Try")),
+		detectByTrace("S8 try is no standby", "TestRegisteredTryFailsWhenStandbyWinsAndWithdraws", "is a standby",
+			replace("engine/acceptor/vote", "e.promiser.refuseTries(c)", "")),
 	})
 }
 

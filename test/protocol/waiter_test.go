@@ -177,7 +177,7 @@ func TestTryIsAnsweredAtOnceWithoutRegistering(t *testing.T) {
 	})
 }
 
-// S8. The holder's tombstone is that of a term, so its new ballot does not count as a repeated attempt.
+// S8.
 func TestTryFailsAtOnceBeforeFirstRenewal(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		c.b.Try(testbed.MakeVolume(1))
@@ -188,8 +188,8 @@ func TestTryFailsAtOnceBeforeFirstRenewal(t *testing.T) {
 	})
 }
 
-// S8. The holder has withdrawn a prepare before its term, so the try waits for the first renewal.
-func TestRegisteredTryConfirmsNoTransferAndWithdraws(t *testing.T) {
+// S8, bug 1041. The holder has withdrawn a prepare before its term, which has had no renewal.
+func TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		first := c.b.Hold(volume)
 		withdrawn := c.a.Acquire(volume)
@@ -197,12 +197,33 @@ func TestRegisteredTryConfirmsNoTransferAndWithdraws(t *testing.T) {
 		withdrawn.Release()
 		first.Release()
 		c.RunFor(time.Second)
-		holder := c.a.Hold(volume)
+		c.a.Hold(volume)
 		try := c.b.StartTry(volume)
-		c.RunUntilTrue("the try registers", time.Second, holder.HasStandby)
-		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
-		c.RunUntilTrue("the try ends", 2*time.Second, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
-		c.RunFor(10 * time.Millisecond)
+		c.RunUntilTrue("the try ends", time.Millisecond, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+	})
+}
+
+// S8, bug 1041. The try registers at the free record, while the propose of the standby is in flight.
+func TestRegisteredTryFailsWhenStandbyWinsAndWithdraws(t *testing.T) {
+	const oneWayDelay = 20 * time.Millisecond
+	runOnCells(t, func(c *cell) {
+		c.delayLinks(c.b, oneWayDelay)
+		c.a.Try(testbed.MakeVolume(1))
+		first := c.AddServer("c").Hold(volume)
+		standby := c.b.Acquire(volume)
+		c.RunFor(leaseDuration)
+		first.Release()
+		c.RunFor(oneWayDelay / 2)
+		try := c.a.StartTry(volume)
+		c.RunFor(oneWayDelay / 2)
+		if try.EndReason != 0 {
+			c.t.Fatalf("the try has end reason %d at the free record, expected it to register", try.EndReason)
+		}
+		c.RunUntilTrue("the standby wins", time.Second, standby.IsHeld)
+		if standby.HasStandby() || try.EndReason != proposer.EndHeldElsewhere {
+			c.t.Fatalf("the try is a standby: HasStandby is %t and its end reason is %d, expected false and EndHeldElsewhere", standby.HasStandby(), try.EndReason)
+		}
+		c.RunFor(10 * oneWayDelay)
 		c.requireWaiterCount(0)
 	})
 }

@@ -217,6 +217,7 @@ func (e *Engine) refuseStaleWaiters(now clock.Instant, key placement.VolumeKey, 
 		if w.kind != waiterBlocked && known.Refuses(candidate.Generation, candidate.IsForced) {
 			e.staleCandidates.add(key, StaleCandidate{Server: t.getSession(id).name, Generation: candidate.Generation, RefusedAt: now})
 			w.kind = waiterStale
+			w.flags &^= flagTry // The push must report the generation, not a holder.
 			w.offer = offerNone
 			e.promiser.sendQueue.Mark(t.getSession(id).peer, uint32(id))
 		}

@@ -1,8 +1,6 @@
 package acceptor
 
 import (
-	"slices"
-
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -57,7 +55,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	}
 	added := waiter{counter: request.Counter, handle: request.Handle, cell: request.Cell, rank: request.Position, flags: request.Flags & wire.FlagReserve}
 	if request.Kind == wire.KindPrepare {
-		added.flags |= request.Flags & wire.FlagLastHolder
+		added.flags |= request.Flags&wire.FlagLastHolder | flagTry.If(request.Flags.Has(wire.FlagTry))
 	}
 	switch {
 	case request.Kind != wire.KindPrepare:
@@ -106,7 +104,7 @@ func (e *Engine) observeEndedTerm(now clock.Instant, request *wire.Entry) {
 	}
 }
 
-// handleTry answers a prepare that registers only while other candidates compete for a lease that nobody seems to hold (S8).
+// handleTry answers a prepare that registers only while other candidates compete for a free record (S8).
 func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 	c := &e.record
 	e.store.load(&request.Key, c)
@@ -115,13 +113,12 @@ func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 		return
 	}
 	answer := wire.Entry{Kind: wire.KindPrepared, Flags: wire.FlagBusy, Handle: request.Handle, Counter: request.Counter}
-	isOccupied := c.IsLive(now) && c.Accepted.Owner != e.sender.owner
 	switch {
-	case isOccupied && !isRepeatedAttempt(now, c):
+	case c.IsLive(now) && c.Accepted.Owner != e.sender.owner:
 	case request.Flags.Has(wire.FlagRegister):
 		e.handlePrepare(now, request)
 		return
-	case isOccupied || e.promiser.hasPrecedingWaiter(now, c, e.sender):
+	case e.promiser.hasPrecedingWaiter(now, c, e.sender):
 		answer.Flags |= wire.FlagContested
 	default:
 		answer.Flags = wire.FlagPromised
@@ -129,12 +126,4 @@ func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 		e.promiser.appendTombstones(now, c, e.sender, e.reply)
 	}
 	e.reply.Append(&answer)
-}
-
-// isRepeatedAttempt reports whether the live record c has had no renewal, and its owner has recently withdrawn another
-// ballot. Such an owner may never win, and still occupy c at every try.
-func isRepeatedAttempt(now clock.Instant, c *cursor) bool {
-	return !c.slot.hasRenewal() && slices.ContainsFunc(c.Tombstones, func(tombstone paxoslease.Tombstone) bool {
-		return tombstone.IsWithdrawal && tombstone.Ballot.Owner == c.Accepted.Owner && now < tombstone.Expiry
-	})
 }

@@ -166,6 +166,16 @@ func (p *promiser) revokePromises(c *cursor) {
 	}
 }
 
+// refuseTries ends the wait of the other owners' tries once a ballot occupies c, so that no try is a standby (S8).
+func (p *promiser) refuseTries(c *cursor) {
+	for _, id := range p.waiters.list(c.slot) {
+		if w := p.waiters.get(id); w.flags.Has(flagTry) && p.waiters.isStandby(c, id) {
+			w.kind, w.offer = waiterStale, offerNone
+			p.sendQueue.Mark(p.waiters.getSession(id).peer, uint32(id))
+		}
+	}
+}
+
 // reportSuccessor tells the waiters that have reported a last term that another owner's ballot occupies c (S3).
 func (p *promiser) reportSuccessor(now clock.Instant, c *cursor) {
 	for _, id := range p.waiters.list(c.slot) {
@@ -324,7 +334,9 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 	}
 	w := p.waiters.get(id)
 	push := wire.Entry{Kind: wire.KindRevoke, Handle: w.handle, Flags: wire.FlagSucceeded.If(w.flags.Has(flagSucceeded))}
-	if w.kind == waiterStale {
+	if w.kind == waiterStale && w.flags.Has(flagTry) {
+		push = wire.Entry{Kind: wire.KindPrepared, Flags: wire.FlagBusy, Handle: w.handle, Counter: w.counter}
+	} else if w.kind == waiterStale {
 		push = wire.Entry{Kind: wire.KindRefuse, Handle: w.handle, Counter: w.counter, Position: uint8(wire.RefusalStaleGeneration)}
 	}
 	if w.offer != offerNone {
@@ -343,7 +355,7 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 func (p *promiser) sendPromise(now clock.Instant, c *cursor, id waiterID, answer *wire.Entry) {
 	w := p.waiters.get(id)
 	p.findOrAddVacancy(c).recordDeparture(now, id, w)
-	answer.Flags = wire.FlagPromised | w.flags&^(flagUnreported|flagSucceeded|wire.FlagLastHolder) | wire.FlagUnblocked.If(w.kind == waiterBlocked)
+	answer.Flags = wire.FlagPromised | w.flags&^(flagUnreported|flagSucceeded|flagTry|wire.FlagLastHolder) | wire.FlagUnblocked.If(w.kind == waiterBlocked)
 	answer.Value = p.store.getUnsharedCounter(c)
 }
 

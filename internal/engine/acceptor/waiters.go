@@ -45,6 +45,9 @@ const flagUnreported wire.Flags = 128
 // flagSucceeded replaces wire.FlagLastHolder once another owner's ballot has been accepted. It is never sent.
 const flagSucceeded wire.Flags = 2
 
+// flagTry marks the waiter of a prepare with wire.FlagTry. It is never sent.
+const flagTry wire.Flags = 4
+
 func (w *waiter) getsPushes() bool {
 	return !w.flags.Has(wire.FlagReserve) || w.flags.Has(wire.FlagNoBurst)
 }
@@ -57,7 +60,7 @@ const (
 	waiterDemoted                    // its last attempt failed
 	waiterDemotedSoleCopy            // it is the sole copy, and its last attempt failed
 	waiterBlocked                    // it proposes or holds, and another owner's record is in its way here
-	waiterStale                      // its generation is too low; it only waits for its withdrawal
+	waiterStale                      // its generation is too low, or it is a refused try; it only waits for its withdrawal
 )
 
 type offerState uint8

@@ -25,8 +25,6 @@ const (
 type Tombstone struct {
 	Ballot Ballot
 	Expiry clock.Instant
-	// IsWithdrawal is the caller's note that the ballot had no grant. No rule of Record reads it.
-	IsWithdrawal bool
 }
 
 // Record is one acceptor's state for one volume. For a volume without state, use a Record

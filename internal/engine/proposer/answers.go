@@ -130,7 +130,7 @@ func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 	case a.Flags.Has(wire.FlagPromised):
 		p.handlePromise(now, a)
 	case a.Flags.Has(wire.FlagBusy) && a.Flags.Has(wire.FlagContested):
-		p.registerTry(now, v)
+		p.registerTry(now, a)
 	case a.Flags.Has(wire.FlagBusy):
 		v.blocked.Add(a.member)
 		if v.cell.Quorum.IsBlockedBy(v.blocked) {
@@ -141,9 +141,14 @@ func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 	}
 }
 
-// registerTry makes a Try claim a waiter, for long enough to outlast one failing attempt and then get its turn (S4, S8).
-func (p *Proposer) registerTry(now clock.Instant, v *volume) {
-	if v.state != stateWaiting || v.claim.isRegistered {
+// registerTry makes a Try claim a waiter, for long enough to get its turn (S4, S8).
+func (p *Proposer) registerTry(now clock.Instant, a answer) {
+	v := a.volume
+	if v.state != stateWaiting {
+		return
+	}
+	if v.claim.isRegistered {
+		p.requester.send(v, 1<<a.member) // a answers the first prepare, and must not suppress the queued registration.
 		return
 	}
 	v.claim.isRegistered = true

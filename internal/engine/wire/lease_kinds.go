@@ -53,7 +53,7 @@ const (
 	FlagForced     Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
 	FlagLastHolder Flags = 8  // KindPrepare: the sender's term with the token Value has ended, and may be the last one (S3)
 	FlagSoleCopy   Flags = 32 // KindPrepare: the sender's replica has the sole-copy flag (S3, G4)
-	FlagRegister   Flags = 64 // KindPrepare with FlagTry: register a waiter, unless another server seems to hold (S8)
+	FlagRegister   Flags = 64 // KindPrepare with FlagTry: register a waiter, unless the record is occupied (S8)
 	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
 	FlagIfLive     Flags = 64 // KindRenew: the term is suspended, so only move its live record, and create none (F7)
 	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term

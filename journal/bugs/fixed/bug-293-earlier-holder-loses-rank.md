@@ -11,4 +11,5 @@
 - **Tests:** `TestReleaserKeepsItsRankIfMajorityRestartsAfterHandover`, `TestReleaserKeepsItsRankIfMemberMissedRelease`, `TestReleaserKeepsItsRankIfItsPrepareFollowsHandover`.
 - **Cost:** One push per member and handover, if the last holder competes again. It has a low priority: with that of promises,
   `TestLookupsLeaveRoomForLeasesOfMajorityOnNarrowLinks` had a handover of 1.08 s with seed 5, which takes 0.79 s otherwise. The other 19 seeds hardly changed.
-  Acceptors of `d0ca6e42` send no report, so with those a releaser loses its rank if a majority restarts within 10.1 s.
+  Acceptors of `d0ca6e42` send no report, so with those a releaser loses its rank if a majority restarts within 10.1 s
+  (40 of 40 volumes on real processes). The upgrade notes say so.

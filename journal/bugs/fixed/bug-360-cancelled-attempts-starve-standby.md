@@ -6,7 +6,7 @@
 - **Fix:** `Proposer.withdraw` records every attempt that ends without a grant, and the client's claims of the next 3 s start demoted (S3).
   A single cancellation of an attempt that was not failing is exempt. Without that exemption, retrying candidates lost their rank in 177 of 3,711 simulated handovers.
   The rule replaces that of bug 313. Those of bugs 294 and 300 stay: they cover waiters that never propose, and a stale copy whose process restarts.
-  A candidate that polls `TryAcquire` still starved ([bug 294](bug-294-stale-copy-starves-sole-copy.md)).
+  A candidate that polls `TryAcquire` still starved ([bug 294](../open/bug-294-stale-copy-starves-sole-copy.md)).
 - **Test:** `test/protocol`: `TestCancelledAttemptsDoNotStarveWorseRank`. `TestRankSurvivesOneCancelledAttempt` guards the exemption.
   On real processes all 50 volumes have a primary within 1 s at 30 and 50 ms each way, and within 2 s at 100 ms.
 - **Cost:** With `Acquire` timeouts of 0.3 to 1 s, 1% loss and 5 to 30 ms of delay, a worse rank wins 3 of 3,692 handovers over 100 seeds, instead of 0 of 3,705.

@@ -25,7 +25,10 @@ After a blackout, new terms moved to other groups through a full queue, and watc
 rejected rules. `TestCongestedGroupIsRenewedDespiteUndecidedAttempt` and `TestReelectionOnNarrowLinksKeepsNewLeases` fail without it.
 80 servers on five links of 1 Mbit/s, which had lost 346 to 518 leases, then lost up to 40 with about half of all seeds: a dropped first renewal waited for its loss timeout.
 It is now sent again earlier, at a cost of at most 16 small datagrams and one a second (`TestUrgentHandleJoinsDatagramInFlightBehindQueueWithinBudget`). With the seeds 1 to 12 none is lost; of the fresh seeds 101 to 109, one loses 3.
-`TestReelectionBehindOverflowingQueuesKeepsNewLeases` requires none with seed 1.
+`TestReelectionBehindOverflowingQueuesKeepsNewLeases` requires none with the seeds 1 and 8. Only seed 8 fails without the earlier repetition.
+That rule has a cost, which a tester measured in the simulator: with 8 seeds, the late grants rose from 6,839 to 8,012.
+
+Handovers during a re-election can still be late. At 60 a second, real processes had 6 to 8 late ones after the fix of [bug 1040](../fixed/bug-1040-handover-waits-behind-prepares.md).
 
 ## Still open: a relay on a narrow link
 

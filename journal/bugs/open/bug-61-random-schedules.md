@@ -18,6 +18,8 @@ Of 15,000 dense schedules from seed 810000000, 8 broke these promises before the
 | 800001054 | A transfer waits 378 ms for a target that has just been cut off. After the plain release that follows, waiters that have just failed precede the standby. The handover takes 1.024 s. |
 | 800001724 | One member of the old cell is wiped repeatedly during a change, and another refuses to vote in the joint cell (C4), though the checker counts it. It now passes with 101 seeds, and is a regression schedule. |
 
+A tester found that the dense seeds 900101237, 900101646 and 8840099, and seed 8840288 with generations, fail too, as they do in `328fa89f`. They are not traced.
+
 With `--failover --transitions`, seed 9102178 has a third candidate crash during a handover, after which the releaser wins again. The checker used to excuse that.
 
 Dense seeds 800002902, 810002502 and 810012169 report `stops_first` after a stopped clock, which is outside the model. In the first and the last, the resumed holder
