@@ -92,9 +92,9 @@ func TestRemovingTryRuleFailsTrace(t *testing.T) {
 			replace("engine/proposer/answers", "p.registerTry(now, a)", "")),
 		detectByTrace("S8 try fails at a new term", "TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare", timeout,
 			replace("engine/acceptor/prepare", "case c.IsLive(now) &&", "case c.IsLive(now) && len(c.Tombstones) == 0 &&")),
-		detectByTrace("S8 registered try withdraws", "TestRegisteredTryFailsWhenStandbyWinsAndWithdraws", "waiters",
+		detectByTrace("S8 registered try withdraws", "TestCancelledTryWithdrawsItsWaiter", "waiters",
 			disable("engine/proposer/transitions", "v.claim.isRegistered")),
-		detectByTrace("S8 try is no standby", "TestRegisteredTryFailsWhenStandbyWinsAndWithdraws", "is a standby",
+		detectByTrace("S8 try is no standby", "TestRegisteredTryFailsWhenStandbyWins", "is a standby",
 			replace("engine/acceptor/vote", "e.promiser.refuseTries(c)", "")),
 	})
 }

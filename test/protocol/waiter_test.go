@@ -203,28 +203,41 @@ func TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare(t *testing.T) {
 	})
 }
 
-// S8, bug 1041. The try registers at the free record, while the propose of the standby is in flight.
-func TestRegisteredTryFailsWhenStandbyWinsAndWithdraws(t *testing.T) {
+// registerTry starts a try of a at the free record, 20 ms before the propose of the standby b arrives.
+func (c *cell) registerTry() (try, standby *testbed.Claim) {
+	c.t.Helper()
 	const oneWayDelay = 20 * time.Millisecond
+	c.delayLinks(c.b, oneWayDelay)
+	c.a.Try(testbed.MakeVolume(1))
+	first := c.AddServer("c").Hold(volume)
+	standby = c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	first.Release()
+	c.RunFor(oneWayDelay / 2)
+	try = c.a.StartTry(volume)
+	c.RunFor(oneWayDelay / 2)
+	c.requireWaiterCount(2)
+	return try, standby
+}
+
+// S8, bug 1041.
+func TestRegisteredTryFailsWhenStandbyWins(t *testing.T) {
 	runOnCells(t, func(c *cell) {
-		c.delayLinks(c.b, oneWayDelay)
-		c.a.Try(testbed.MakeVolume(1))
-		first := c.AddServer("c").Hold(volume)
-		standby := c.b.Acquire(volume)
-		c.RunFor(leaseDuration)
-		first.Release()
-		c.RunFor(oneWayDelay / 2)
-		try := c.a.StartTry(volume)
-		c.RunFor(oneWayDelay / 2)
-		if try.EndReason != 0 {
-			c.t.Fatalf("the try has end reason %d at the free record, expected it to register", try.EndReason)
-		}
+		try, standby := c.registerTry()
 		c.RunUntilTrue("the standby wins", time.Second, standby.IsHeld)
 		if standby.HasStandby() || try.EndReason != proposer.EndHeldElsewhere {
 			c.t.Fatalf("the try is a standby: HasStandby is %t and its end reason is %d, expected false and EndHeldElsewhere", standby.HasStandby(), try.EndReason)
 		}
-		c.RunFor(10 * oneWayDelay)
-		c.requireWaiterCount(0)
+	})
+}
+
+// S8.
+func TestCancelledTryWithdrawsItsWaiter(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		try, _ := c.registerTry()
+		try.Release()
+		c.RunFor(10 * time.Millisecond)
+		c.requireWaiterCount(1)
 	})
 }
 

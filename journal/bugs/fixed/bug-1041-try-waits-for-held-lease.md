@@ -8,5 +8,5 @@
 - **Fix:** A member answers `FlagBusy` at every record that another owner occupies. When it accepts a ballot, it refuses the registered tries of the other owners.
   A late answer to the first prepare no longer suppresses the registration at that member, which had delayed the refusal by up to 100 ms.
   Counting only withdrawn proposes was rejected, because a server whose attempt has failed can win the next one.
-- **Tests:** `TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare`, `TestRegisteredTryFailsWhenStandbyWinsAndWithdraws`.
+- **Tests:** `TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare`, `TestRegisteredTryFailsWhenStandbyWins`.
 - **Cost:** The tries of bug 294 are open again.
