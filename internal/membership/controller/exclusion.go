@@ -15,11 +15,17 @@ const (
 	failureLimitDivisor = 10
 )
 
-// liveness is how long an acceptor has been responsive, or unresponsive outside an outage. A restart wait counts as
-// unresponsive, because an acceptor in a crash loop answers and never votes.
+// liveness is how long an acceptor has been responsive, or unresponsive outside an outage.
 type liveness struct {
 	isResponsive bool
 	duration     time.Duration
+	// wasReached tells that it has answered a probe since the last observation. It may only have restarted in between.
+	wasReached bool
+}
+
+// isDown includes the restart wait, because an acceptor in a crash loop answers and never votes.
+func (s *step) isDown(member placement.MemberID) bool {
+	return s.isUnresponsive(member) || s.Reports[member].IsInRestartWait
 }
 
 // updateLiveness counts no time of an outage, so that the last acceptors to return from one are not excluded.
@@ -28,12 +34,13 @@ func (s *step) updateLiveness() {
 	for _, acceptor := range s.m.Acceptors {
 		entry, isKnown := s.liveness[acceptor.ID]
 		outage := outages[placement.GetPod(acceptor.Location)]
-		switch isResponsive := s.isResponsive(acceptor.ID) && !s.Reports[acceptor.ID].IsInRestartWait; {
-		case !isKnown || entry.isResponsive != isResponsive:
+		switch isResponsive := !s.isDown(acceptor.ID); {
+		case !isKnown || entry.isResponsive != isResponsive || entry.wasReached && s.isUnresponsive(acceptor.ID):
 			entry = liveness{isResponsive: isResponsive}
 		case isResponsive || outage == "":
 			entry.duration += s.now.Sub(s.observedAt)
 		}
+		entry.wasReached = false
 		updated[acceptor.ID], s.status.RepairRefusal = entry, cmp.Or(s.status.RepairRefusal, outage)
 	}
 	s.liveness, s.observedAt = updated, s.now
@@ -46,7 +53,7 @@ func (s *step) findOutages() map[string]string {
 	for _, acceptor := range declared {
 		pod := placement.GetPod(acceptor.Location)
 		podSizes[pod]++
-		if s.isUnresponsive(acceptor.ID) || s.isExcluded(acceptor.ID) {
+		if s.isDown(acceptor.ID) || s.isExcluded(acceptor.ID) {
 			podFailureCounts[pod]++
 			failureCount++
 		}
@@ -117,7 +124,7 @@ func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 	running, err := s.ListRunning(failed)
 	running = slices.DeleteFunc(running, func(member placement.MemberID) bool { return s.StoreErrors[member] != "" })
 	for _, member := range running {
-		delete(s.liveness, member)
+		s.liveness[member] = liveness{duration: s.liveness[member].duration, wasReached: true}
 	}
 	return slices.DeleteFunc(failed, func(acceptor placement.Acceptor) bool { return slices.Contains(running, acceptor.ID) }), err
 }
