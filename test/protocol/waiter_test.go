@@ -177,7 +177,7 @@ func TestTryIsAnsweredAtOnceWithoutRegistering(t *testing.T) {
 	})
 }
 
-// S8. The holder's tombstone is that of a term, so its new ballot does not count as a repeated attempt.
+// S8.
 func TestTryFailsAtOnceBeforeFirstRenewal(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		c.b.Try(testbed.MakeVolume(1))
@@ -188,8 +188,8 @@ func TestTryFailsAtOnceBeforeFirstRenewal(t *testing.T) {
 	})
 }
 
-// S8. The holder has withdrawn a prepare before its term, so the try waits for the first renewal.
-func TestRegisteredTryConfirmsNoTransferAndWithdraws(t *testing.T) {
+// S8, bug 1041. The holder has withdrawn a prepare before its term, which has had no renewal.
+func TestTryFailsAtOnceAfterHolderHasWithdrawnPrepare(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		first := c.b.Hold(volume)
 		withdrawn := c.a.Acquire(volume)
@@ -197,13 +197,47 @@ func TestRegisteredTryConfirmsNoTransferAndWithdraws(t *testing.T) {
 		withdrawn.Release()
 		first.Release()
 		c.RunFor(time.Second)
-		holder := c.a.Hold(volume)
+		c.a.Hold(volume)
 		try := c.b.StartTry(volume)
-		c.RunUntilTrue("the try registers", time.Second, holder.HasStandby)
-		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
-		c.RunUntilTrue("the try ends", 2*time.Second, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+		c.RunUntilTrue("the try ends", time.Millisecond, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+	})
+}
+
+// registerTry starts a try of a at the free record, 20 ms before the propose of the standby b arrives.
+func (c *cell) registerTry() (try, standby *testbed.Claim) {
+	c.t.Helper()
+	const oneWayDelay = 20 * time.Millisecond
+	c.delayLinks(c.b, oneWayDelay)
+	c.a.Try(testbed.MakeVolume(1))
+	first := c.AddServer("c").Hold(volume)
+	standby = c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	first.Release()
+	c.RunFor(oneWayDelay / 2)
+	try = c.a.StartTry(volume)
+	c.RunFor(oneWayDelay / 2)
+	c.requireWaiterCount(2)
+	return try, standby
+}
+
+// S8, bug 1041.
+func TestRegisteredTryFailsWhenStandbyWins(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		try, standby := c.registerTry()
+		c.RunUntilTrue("the standby wins", time.Second, standby.IsHeld)
+		if standby.HasStandby() || try.EndReason != proposer.EndHeldElsewhere {
+			c.t.Fatalf("the try is a standby: HasStandby is %t and its end reason is %d, expected false and EndHeldElsewhere", standby.HasStandby(), try.EndReason)
+		}
+	})
+}
+
+// S8.
+func TestCancelledTryWithdrawsItsWaiter(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		try, _ := c.registerTry()
+		try.Release()
 		c.RunFor(10 * time.Millisecond)
-		c.requireWaiterCount(0)
+		c.requireWaiterCount(1)
 	})
 }
 
