@@ -44,16 +44,38 @@ They also read each changed test. These were less strict, and were repaired: `re
 
 The two slower failovers stay, as costs of F14.
 
-Testers of the fixes for those finds showed further cases of 972 and 999, and the regressions 1000, 1020 and 1021.
+Testers of the fixes for those finds showed further cases of 972 and 999, and the regressions 1000, 1020, 1021 and 1060.
 
 `TestPromisesHoldUnderFaults/fast-failover` and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` each failed once in CI, for unknown reasons. They then passed 8 and 48 times under load.
 
+## Testers of `328fa89f`, and of the fixes at the limits
+
+| Part | Finds | Regressions | What held |
+| --- | --- | --- | --- |
+| The core, with crash loops and full tables | 1150, 1151, 1160 | | Five histories with 16,861 terms, two with `d0ca6e42`. 15 stress runs with 82 moves had no exit and no data race. |
+| Clients, `replica` and the example | 1160, 1180, 1182, 1183 | | 227,000 writes to a store of the tester's own, and 65,640 grants through agents under 67 faults |
+| The operator's tools | 1130 to 1134 | | Installations from the package, the archive and a git URL. An upgrade from `d0ca6e42` with 1,500 agent leases and 37,307 writes lost nothing. |
+| Fixes 928, 972, 988, 1000 and 1001 | 1002 to 1005, and a case of 822 | A recovery without a survivor needs an upgraded server. | Recoveries with host names as seeds |
+| Fixes 811, 902, 907, 999 and 1020 to 1022 | 1024, 1025 | 1026 to 1028 | 31,000 writes under random faults, an upgrade and a downgrade |
+| Fixes 1080 to 1083, 1150 and 1151 | In 1080 and 1150 | 1085, and in 1150 and 1151 | About 95 map versions with 49 faults |
+| Fixes 57, 293, 294 and 1040 | | 1041; a rank with old acceptors (293) | 2,200 random schedules on both builds, and a history with 5,300 terms |
+| Fixes 746, 870, 871, 952 and 1060 to 1062 | | 1063 to 1065; later handovers on saturated CPUs (746) | The first reproductions of the first four |
+| Fixes 1002 to 1005 and 1130 to 1135 | | In 1131 | 18 recoveries, and four from an outdated backup without an overlap |
+| Fixes 1160, 1161 and 1180 to 1183 | | 1162 | 45,000 writes of up to 1 TiB under 50 power losses |
+
+They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFollowChangeOfCell` less strict, and those were repaired. `TestReturnOfCopyTakesFewSyncs` allows the sync that 902 adds.
+
+No test fails without these parts of fixes: `deriveMoves` in `DeclareMoves` (1135), the calls in `inventory_checks.go` (1132, 1133), the planner's skipped passes (1134), the timeout's use in `runAgent` (1182),
+and `ReportSlowStep` in `serveMirrorWrite` (1028).
+
 ## Leads that nobody has traced
 
+- One move of 131,072 volumes lost 7,185 of 20,000 leases with fast failover, on shared CPUs and with a full deny list. Alone and without that list, it lost none.
+- Lookups that wait in the agent use up the quota that `Acquire` shares, so 5 of 56 large calls were refused beside a flood.
+- A healthy client with 4,000 callers on its heartbeat connection lost its session in 2 of 12 trials, on a host with steal time.
 - In one of ten stress runs, a server exited during a move, without output. Three runs with its seed did not repeat that.
 - One history had 22 lookups that named an agent whose client was paused, for under 0.5 s. They look like unreported grants.
 - In the full fleet on 32 cores, single servers stay suspended for 2.7 s in some runs.
-- With starved acceptors, bursts of unknown lookups recur for up to 10 s. No marked test shows that.
 - One of three runs of `retry-storm` had a handover of 1.1 s to a server that had just restarted.
 - Servers that watch, with leases of 2 s, report "unknown" for healthy holders for up to 3.1 s, mostly during changes of the map.
 - Four terms expired in one history with mixed releases, during `map apply` with a dead ECMP path on an overloaded host.

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // runWatchers starts count watchers of volume, and stops them once they have registered their standing waits.
@@ -56,4 +57,14 @@ func TestEvictedWatcherRegistersAllWaitsAgain(t *testing.T) {
 	if len(keys) != 1+len(claims) {
 		t.Errorf("%d volumes are registered after the partition, expected %d", len(keys), 1+len(claims))
 	}
+}
+
+func TestEvictedWatcherIsPromptAfterItsReturn(t *testing.T) {
+	c := newWatchedCell(t)
+	c.vm.Host().Pause(false)
+	c.runWatchers("other", 1500)
+	c.RunFor(leaseDuration)
+	c.vm.Host().Resume()
+	c.RunFor(renewInterval / 3)
+	testenv.ExpectFailure(t, 1162, c.checkHandoverDelays())
 }
