@@ -37,7 +37,7 @@ A lease expired only in a pause or partition of its holder, or in the restart of
 | Event | Longest time until the next grant |
 | --- | --- |
 | A large server is killed | 9.9 s, and 12.7 s if the successor was killed too. With fast failover it was 431 and 862 ms. |
-| A large server's successor fails during a mass release or a drain | 3.8 s. P5 was missed for 78 volumes. That is [known issue 8](../../docs/known-issues.md#8-a-second-fault-can-delay-a-handover), which states 3.7 s. With fast failover it was 561 ms. |
+| A large server's successor fails during a mass release or a drain | 3.8 s. P5 was missed for 78 volumes. That is a [known issue](../../docs/known-issues.md), which stated 3.7 s. With fast failover it was 561 ms. |
 | One of many owners fails | 482 ms, and 578 ms if it only transmits |
 | A handover under 8% loss, also with a dead first standby | 448 ms, of 14,726 |
 

@@ -164,6 +164,29 @@ func TestChecksFailAcrossSuspensions(t *testing.T) {
 	}
 }
 
+// An overload excuses each takeover after 700 ms, but not their median.
+func TestPromisedMedianAppliesToExcusedTakeovers(t *testing.T) {
+	for _, testCase := range []struct {
+		volumeCount, expectedViolationCount int
+		delay                               time.Duration
+	}{{minJudgedCount, 1, 700 * ms}, {minJudgedCount, 0, promisedFailoverTime}, {minJudgedCount - 1, 0, 700 * ms}} {
+		s := newSample()
+		s.replaceHungHolder()
+		s.second[1].End, s.Overloads = s.Faults[0].Start+testCase.delay, []interval{{3000 * ms, 3500 * ms}}
+		for _, events := range []*[]event{&s.first, &s.second} {
+			for _, e := range *events {
+				for e.Volume = 1; e.Volume < testCase.volumeCount; e.Volume++ {
+					*events = append(*events, e)
+				}
+			}
+		}
+		r := &result{history: s.buildHistory()}
+		if r.history.checkFailoverTime(r); len(r.violations) != testCase.expectedViolationCount {
+			t.Errorf("%+v: the violations are %v", testCase, r.violations)
+		}
+	}
+}
+
 // The term of s1 is suspended from 4 to 6 s.
 func TestUnknownIsExpectedOnlyInSuspensionAfterFault(t *testing.T) {
 	for name, testCase := range map[string]struct {

@@ -37,7 +37,9 @@ On SIGTERM the agent asks its clients to stop. It releases each lease when the c
 confirmed or its last deadline has passed, and exits within 13 s.`,
 		Example: "  volease agent --config server.yaml --name server-1 --socket agent.sock",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runAgent(command, options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runAgent(command, options, serveAgent, agent.ExitTimeout)
+		},
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address", "metrics-listen")
@@ -55,7 +57,10 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 	return command
 }
 
-func runAgent(command *cobra.Command, options agentOptions) error {
+// serveFunc is the type of serveAgent.
+type serveFunc func(ctx context.Context, config agent.Config, metricsAddress string, listeners []net.Listener, finishStartup func()) error
+
+func runAgent(command *cobra.Command, options agentOptions, serve serveFunc, exitTimeout time.Duration) error {
 	if timeout := options.failoverTimeout; timeout != 0 && (timeout < timing.MinFailoverTimeout || timeout > timing.MaxFailoverTimeout) {
 		return newUsageError("--failover-timeout is %s, expected %s to %s", timeout, timing.MinFailoverTimeout, timing.MaxFailoverTimeout)
 	}
@@ -83,9 +88,9 @@ func runAgent(command *cobra.Command, options agentOptions) error {
 	if err != nil {
 		return err
 	}
-	return runWithExitTimeout(command.Context(), func() error {
+	return runWithExitTimeout(command.Context(), exitTimeout, func() error {
 		defer closeClient()
-		return serveAgent(command.Context(), agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger}, node.MetricsListen, listeners, finishStartup)
+		return serve(command.Context(), agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger}, node.MetricsListen, listeners, finishStartup)
 	})
 }
 
@@ -114,10 +119,10 @@ func serveAgent(ctx context.Context, config agent.Config, metricsAddress string,
 	return service.Serve(ctx, listeners)
 }
 
-// runWithExitTimeout returns the result of run, or nil agent.ExitTimeout after the end of ctx. The process must then exit,
+// runWithExitTimeout returns the result of run, or nil exitTimeout after the end of ctx. The process must then exit,
 // which is as safe as a crash: the unreleased leases expire.
-func runWithExitTimeout(ctx context.Context, run func() error) error {
-	ctx, cancel := delayCancellation(ctx, agent.ExitTimeout)
+func runWithExitTimeout(ctx context.Context, exitTimeout time.Duration, run func() error) error {
+	ctx, cancel := delayCancellation(ctx, exitTimeout)
 	defer cancel()
 	result := make(chan error, 1)
 	go func() { result <- run() }()

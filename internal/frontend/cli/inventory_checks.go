@@ -26,11 +26,15 @@ const (
 
 // runInventoryChecks publishes checks of the inventory until the context of command ends. It logs each new failure.
 func runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
+	repeatInventoryCheck(command.Context(), logger, func(history *inventory.FindingHistory) error { return publishInventoryCheck(command, history) })
+}
+
+func repeatInventoryCheck(ctx context.Context, logger *slog.Logger, runCheck func(*inventory.FindingHistory) error) {
 	var lastFailure string
 	var history inventory.FindingHistory
-	for ctx := command.Context(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		startedAt := time.Now()
-		err := publishInventoryCheck(command, &history)
+		err := runCheck(&history)
 		if err == nil || errors.Is(err, context.Canceled) {
 			lastFailure = ""
 		} else if err.Error() != lastFailure {
@@ -65,17 +69,9 @@ func publishInventoryCheck(command *cobra.Command, history *inventory.FindingHis
 	if err != nil {
 		return err
 	}
-	host, err := os.Hostname()
+	check, err := buildInventoryCheck(startedAt, report, history)
 	if err != nil {
 		return err
-	}
-	if report.Path, err = filepath.Abs(report.Path); err != nil {
-		return err
-	}
-	frozenCount := history.CountFrozen(startedAt, report.Findings)
-	check := control.InventoryCheck{InventorySummary: report.InventorySummary, Host: host, FrozenCount: &frozenCount, Duration: time.Since(startedAt)}
-	if check.Age = check.Duration; check.IsExpired() {
-		return fmt.Errorf("the check of %d volumes took %v, so its result has expired", check.VolumeCount, check.Duration.Round(time.Second))
 	}
 	// An acceptor that misses the result reports none once its previous one has expired.
 	results := control.CallEach(view.m.Acceptors, func(member placement.Acceptor) (struct{}, error) {
@@ -87,4 +83,21 @@ func publishInventoryCheck(command *cobra.Command, history *inventory.FindingHis
 		return nil
 	}
 	return fmt.Errorf("no acceptor has received the result: %w", results[0].Err)
+}
+
+// buildInventoryCheck returns the result of a check that ran from startedAt until now, and records its findings in history.
+func buildInventoryCheck(startedAt time.Time, report inventory.Report, history *inventory.FindingHistory) (check control.InventoryCheck, err error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return check, err
+	}
+	if report.Path, err = filepath.Abs(report.Path); err != nil {
+		return check, err
+	}
+	frozenCount := history.CountFrozen(startedAt, report.Findings)
+	check = control.InventoryCheck{InventorySummary: report.InventorySummary, Host: host, FrozenCount: &frozenCount, Duration: time.Since(startedAt)}
+	if check.Age = check.Duration; check.IsExpired() {
+		return check, fmt.Errorf("the check of %d volumes took %v, so its result has expired", check.VolumeCount, check.Duration.Round(time.Second))
+	}
+	return check, nil
 }

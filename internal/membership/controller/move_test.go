@@ -3,10 +3,13 @@ package controller
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
@@ -23,6 +26,13 @@ func buildFullMap(t *testing.T, spareCount int) *placement.Map {
 		t.Fatal(err)
 	}
 	return m
+}
+
+// unreachableEnvironment fails every request to the acceptors.
+type unreachableEnvironment struct{ Environment }
+
+func (unreachableEnvironment) Send([]placement.Acceptor, consensus.Request, func(consensus.Reply) bool) error {
+	return net.ErrClosed
 }
 
 // listVolumesOfDistinctCells returns volumes of the pod p0.
@@ -68,7 +78,18 @@ func TestMoveUsesOnlyTransitCellsThatFitInMap(t *testing.T) {
 
 func TestMoveIsRefusedWithoutRoomForTransitCell(t *testing.T) {
 	t.Parallel()
-	if _, err := deriveMoves(buildFullMap(t, 0), listVolumesOfDistinctCells(1), []string{"p1/r0"}); err == nil || !strings.Contains(err.Error(), "transit cell") {
-		t.Errorf("deriveMoves = %v, expected an error about the transit cell", err)
+	m, err := buildFullMap(t, 0).DeriveNext(func(next *placement.Map) {
+		for _, acceptor := range next.Acceptors {
+			enrolDirectory(next, acceptor.ID, placement.DirectoryID{byte(acceptor.ID)})
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	signingKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	signed := placement.SignedMap{Map: m, Document: placement.SignMap(m, signingKey)}
+	c := New(Config{Environment: unreachableEnvironment{}, SigningKey: signingKey, Random: rand.New(rand.NewPCG(1, 0)), Map: signed})
+	if err := c.DeclareMoves(listVolumesOfDistinctCells(1), []string{"p1/r0"}); err == nil || !strings.Contains(err.Error(), "transit cell") {
+		t.Errorf("DeclareMoves = %v, expected an error about the transit cell", err)
 	}
 }

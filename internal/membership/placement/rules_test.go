@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -249,6 +250,21 @@ func BenchmarkBuildMap(b *testing.B) {
 				mustBuildMap(b, topology)
 			}
 		})
+	}
+}
+
+// Bug 1134. A pass for each value below addedLoad would never finish.
+func TestBalancingSkipsLoadsThatNoAcceptorHas(t *testing.T) {
+	const addedLoad = math.MaxInt / 2
+	m := mustBuildMap(t, newEvenTopology(2, 5))
+	a := newAssigner(m, len(m.Cells[0].Members))
+	for _, c := range a.candidates {
+		for kind := range c.homeCellCounts {
+			c.homeCellCounts[kind] += addedLoad
+		}
+	}
+	if a.balanceLoad() {
+		t.Error("balanceLoad = true for a balanced map, expected false")
 	}
 }
 

@@ -6,4 +6,5 @@
 - **Fix:** After an early expiry, a member reviews the order of a record that is still free 120 ms later, and then every 100 ms until the second waiter's turn. A review at each report would have to search the reported server's waiters.
 - **Test:** `TestFailoverPassesStandbyThatFailsWithHolder`, in which 5 of 16 seeds failed. `TestFailoverPassesStandbyThatFailsAfterHolder` has 120 ms between the crashes.
   The first fix had only one review, and had dropped that case. An independent tester (a model) found that 3 of its 16 seeds still took 639 to 654 ms. One audit after the fix had at most 563 ms.
+  `TestPromisedMedianAppliesToExcusedTakeovers` shows that the audit applies its median of 600 ms to all takeovers if it has judged fewer than 10.
 - **Cost:** Up to three more reviews of such a record, if it has a second waiter.

@@ -9,6 +9,6 @@
 **Fix.** A result states the duration of its check, and lasts three times that longer. The controller logs a result that has expired or that no
 acceptor has received. Counting the age from the check's end would still leave gaps, and repeating a result would falsify its age.
 
-**Test.** `TestSlowInventoryCheckIsReportedUntilNextOneEnds`.
+**Test.** `TestSlowInventoryCheckIsReportedUntilNextOneEnds` and `TestSlowInventoryCheckStatesItsDuration`.
 
 **Cost.** The field `duration_ns`, which older acceptors ignore. The result of a dead controller lasts longer, by 30 minutes at most.

@@ -8,6 +8,6 @@
 
 **Fix.** While no volume is frozen, a check begins when the oldest finding is 45 s old. The wait for the first finding remains: up to 30 s and one check.
 
-**Test.** `TestCheckStartsWhenFirstVolumeBecomesFrozen`.
+**Test.** `TestCheckStartsWhenFirstVolumeBecomesFrozen` and `TestInventoryCheckIsRepeatedWhenVolumeBecomesFrozen`.
 
 **Cost.** One more check before an alert.

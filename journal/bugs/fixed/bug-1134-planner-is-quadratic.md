@@ -9,4 +9,4 @@
 **Fix.** After a pass without a change, it continues at the next load that an acceptor has. It computes costs only if an acceptor has less load.
 The maps have the same hashes as before. Passes that move members remain, one for each unit of load that the fullest acceptor gives up.
 
-**Test.** `BenchmarkPlanWithManyCells`, and the golden maps for the unchanged result.
+**Test.** `TestBalancingSkipsLoadsThatNoAcceptorHas`, which times out without the fix, `BenchmarkPlanWithManyCells`, and the golden maps for the unchanged result.

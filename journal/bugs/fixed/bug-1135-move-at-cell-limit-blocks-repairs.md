@@ -9,4 +9,4 @@
 **Fix.** It uses only the transit cells that fit beside the planned homes, and the other volumes wait until one is idle. A full map without a
 transit cell refuses a move that needs one.
 
-**Test.** `TestMoveUsesOnlyTransitCellsThatFitInMap` and `TestMoveIsRefusedWithoutRoomForTransitCell`.
+**Test.** `TestMoveUsesOnlyTransitCellsThatFitInMap` and `TestMoveIsRefusedWithoutRoomForTransitCell`, which calls `DeclareMoves`.

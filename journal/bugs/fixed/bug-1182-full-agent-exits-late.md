@@ -6,5 +6,5 @@
 - **Fix:** The process exits 12.5 s after the signal, whichever step is running, and logs a warning before. That is as safe as a crash. A timeout in
   `Agent.Close` would not be: the `Client.Close` that follows would release leases whose deadlines may not have passed.
   On a loaded machine, it exits after 12.7 and 12.9 s instead of 15.8 and 16.4 s. The standby has all leases after 23 and 24 s instead of 27 and 31 s.
-- **Test:** `TestSlowShutdownDoesNotDelayExitOfAgent`.
+- **Test:** `TestSlowShutdownDoesNotDelayExitOfAgent` and `TestAgentExitsDuringBlockedShutdown`.
 - **Cost:** The leases that are not released by then expire, which takes up to one lease duration.
