@@ -408,7 +408,8 @@ the history of expirations.
 - **The check for a rollback missed a state, or took another fault for one:**
   [1024](bugs/fixed/bug-1024-interrupted-first-write-hides-rollback.md), [1025](bugs/fixed/bug-1025-snapshot-before-first-write.md),
   [1026](bugs/fixed/bug-1026-outdated-counter-sector.md), [1027](bugs/fixed/bug-1027-written-zeros-get-no-tag.md),
-  [1028](bugs/fixed/bug-1028-counter-sync-exceeds-peer-timeout.md)
+  [1028](bugs/fixed/bug-1028-counter-sync-exceeds-peer-timeout.md), [1029](bugs/fixed/bug-1029-checkpoint-precedes-counter-sync.md),
+  [1030](bugs/fixed/bug-1030-torn-counter-hides-rollback.md), [1031](bugs/fixed/bug-1031-periodic-update-completes-low-counter.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),

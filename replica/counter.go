@@ -15,12 +15,14 @@ import (
 )
 
 // A counter file has a counterRecord in each of three blocks. The first gets every change, the second only those of syncFloor,
-// and the third those of syncBegun. If counterFile.isComplete is set, the byte 1 and counterFile.inherited follow the first record.
+// and the third those of syncBegun. If counterFile.isComplete is set, the byte 1 and counterState.inherited follow each record.
 const (
 	uncheckedCounterFormat, counterFormat    = 1, 2
 	latestCounterOffset, syncedCounterOffset = 0, fileBlockSize
 	begunCounterOffset                       = 2 * fileBlockSize
 )
+
+var counterOffsets = []int64{latestCounterOffset, syncedCounterOffset, begunCounterOffset}
 
 // position orders the writes of a volume. Sequence counts those of the term with Token from 1.
 type position struct {
@@ -100,20 +102,25 @@ type counterFloor struct {
 
 func (c writeCounter) getFloor() counterFloor { return counterFloor{c.Begun, c.CheckpointCount} }
 
+// counterState is what a block of a counterFile stores.
+type counterState struct {
+	writeCounter
+	// inherited is Term.inheritedWrite of the term of Begun, or zero if that is unknown.
+	inherited position
+}
+
 // counterFile is a writeCounter beside the data. Begun is synced before a write is answered. A power loss can lower the other
 // fields, and a damaged block all of them. The copy then waits for a resynchronization by the witness, which is safe.
 //
 // After a crash at any point, getLastWriteOfTerm must return the copy's last write in the term of its stored generation.
-// The block that moves Begun to a later term therefore also has that write, until an advance stores it in LastSequences.
+// A power loss stores any subset of the unsynced blocks, so each block with Begun in a later term also has that write.
 type counterFile struct {
 	file *os.File
 	// blocks is file.
 	blocks blockFile
-	// mutex orders the writes of the first block, and guards inherited. A reader of value does not wait for the disk.
+	// mutex orders the writes of the first block. A reader of value does not wait for the disk.
 	mutex sync.Mutex
-	value atomic.Pointer[writeCounter]
-	// inherited is Term.inheritedWrite of the term of Begun, or zero if that is unknown.
-	inherited position
+	value atomic.Pointer[counterState]
 	// floor belongs to syncFloor.
 	floor counterFloor
 	// isComplete means that only a rollback takes Begun below a write that the copy has answered. The loss of the first block
@@ -131,8 +138,9 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	}
 	f := &counterFile{file: file, blocks: diskFile{file}}
 	diskFile{file}.disableReadahead()
-	value, err := loadCounter(file)
-	f.loadTrailer(value.Begun.Token)
+	loaded, err := loadCounter(file)
+	value := counterState{writeCounter: loaded}
+	f.isComplete.Store(loadTrailer(file, &value))
 	if err == nil { // This migrates or repairs the blocks, and allocates them, which a full file system would refuse to a later write.
 		err = errors.Join(f.writeRecord(latestCounterOffset, value), f.writeRecord(syncedCounterOffset, value))
 	}
@@ -143,14 +151,22 @@ func openCounterFile(directory *os.File) (*counterFile, error) {
 	return f, nil
 }
 
-// loadTrailer sets isComplete and inherited, unless the first block is from a term before that with token.
-func (f *counterFile) loadTrailer(token uint64) {
-	var record counterRecord
-	payload, recordSize := readBlock(f.file, latestCounterOffset), binary.Size(record)
-	if len(payload) > recordSize && decodeFixedSize(payload, &record) && record.Value.Begun.Token == token {
-		f.isComplete.Store(true)
-		decodeFixedSize(payload[recordSize+1:], &f.inherited)
+// loadTrailer sets value.inherited from a block in the term of value.Begun, and reports whether the counter is complete.
+// That requires a trailer in the first block, because a program that does not sync each write leaves the third unchanged.
+func loadTrailer(file io.ReaderAt, value *counterState) bool {
+	for _, offset := range counterOffsets {
+		var record counterRecord
+		payload, recordSize := readBlock(file, offset), binary.Size(record)
+		hasTrailer := len(payload) > recordSize && decodeFixedSize(payload, &record)
+		if !hasTrailer && offset == latestCounterOffset {
+			return false
+		}
+		if hasTrailer && record.Value.Begun.Token == value.Begun.Token {
+			decodeFixedSize(payload[recordSize+1:], &value.inherited)
+			return true
+		}
 	}
+	return false
 }
 
 // loadCounter ignores a damaged block. It fails if the disk has an error and no block is intact, because the error may be transient.
@@ -161,7 +177,7 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 	if size == binary.Size(old) && decodeFixedSize(data, &old) && old.Format == uncheckedCounterFormat {
 		return writeCounter{Begun: old.Begun, Acknowledged: old.Acknowledged, PrimaryToken: old.PrimaryToken, CheckpointCount: old.CheckpointCount}, nil
 	}
-	for _, offset := range []int64{latestCounterOffset, syncedCounterOffset, begunCounterOffset} {
+	for _, offset := range counterOffsets {
 		var record counterRecord
 		if !decodeFixedSize(readBlock(file, offset), &record) {
 			continue
@@ -178,15 +194,15 @@ func loadCounter(file io.ReaderAt) (value writeCounter, err error) {
 	return value, readError
 }
 
-func (f *counterFile) writeRecord(offset int64, value writeCounter) error {
-	payload := encodeFixedSize(counterRecord{counterFormat, value})
-	if offset == latestCounterOffset && f.isComplete.Load() {
-		payload = append(append(payload, 1), encodeFixedSize(f.inherited)...)
+func (f *counterFile) writeRecord(offset int64, value counterState) error {
+	payload := encodeFixedSize(counterRecord{counterFormat, value.writeCounter})
+	if f.isComplete.Load() {
+		payload = append(append(payload, 1), encodeFixedSize(value.inherited)...)
 	}
 	return writeBlock(f.blocks, offset, payload)
 }
 
-func (f *counterFile) getValue() writeCounter { return *f.value.Load() }
+func (f *counterFile) getValue() writeCounter { return f.value.Load().writeCounter }
 
 // raiseTo raises each field that is lower than that of floor.
 func (f *counterFile) raiseTo(floor writeCounter) error { return f.raiseInTerm(floor, position{}) }
@@ -199,15 +215,15 @@ func (f *counterFile) raiseInTerm(floor writeCounter, inherited position) error 
 }
 
 // syncBegun returns once Begun is durable up to begun, which it has reached. No answered write may be later than Begun.
-// The start of a term needs no sync once the counter is complete.
+// It marks the counter as complete, so begun must be in the current term.
 func (f *counterFile) syncBegun(begun position) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
-	if begun.Sequence == 0 && f.isComplete.Load() || !f.syncedBegun.isBefore(begun) {
+	if !f.syncedBegun.isBefore(begun) {
 		return nil
 	}
 	f.isComplete.Store(true)
-	value := f.getValue()
+	value := *f.value.Load()
 	// The third block keeps an outdated first block from passing for a rollback. A full file system may refuse it.
 	_ = f.writeRecord(begunCounterOffset, value)
 	if err := errors.Join(f.raiseTo(writeCounter{}), f.blocks.syncData()); err != nil { // A failed sync leaves the page clean.
@@ -222,15 +238,13 @@ func (f *counterFile) getLastWriteOfTerm(token uint64) position {
 	if !f.isComplete.Load() {
 		return position{}
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	switch begun := f.getValue().Begun; {
-	case begun.Token < token:
+	switch value := f.value.Load(); {
+	case value.Begun.Token < token:
 		return position{Token: token}
-	case begun.Token == token:
-		return begun
-	case f.inherited.Token == token:
-		return f.inherited
+	case value.Begun.Token == token:
+		return value.Begun
+	case value.inherited.Token == token:
+		return value.inherited
 	default:
 		return position{}
 	}
@@ -256,9 +270,9 @@ func (f *counterFile) raiseDurably(floor writeCounter) error {
 
 // storeFloor is raiseInTerm for a caller that holds mutex.
 func (f *counterFile) storeFloor(floor writeCounter, inherited position, mode syncMode) error {
-	value, previousInherited := f.getValue(), f.inherited
+	value := *f.value.Load()
 	if value.Begun.Token < floor.Begun.Token {
-		f.inherited = inherited
+		value.inherited = inherited
 	}
 	value.raiseTo(floor)
 	err := f.writeRecord(latestCounterOffset, value)
@@ -267,15 +281,13 @@ func (f *counterFile) storeFloor(floor writeCounter, inherited position, mode sy
 	}
 	if err == nil {
 		f.value.Store(&value)
-	} else {
-		f.inherited = previousInherited
 	}
 	return err
 }
 
 // syncFloor makes the current value durable in the second block, unless it has the floor of the last call. Calls must not overlap.
 func (f *counterFile) syncFloor() (counterFloor, error) {
-	if wasComplete, value := f.isComplete.Load(), f.getValue(); value.getFloor() != f.floor {
+	if wasComplete, value := f.isComplete.Load(), *f.value.Load(); value.getFloor() != f.floor {
 		if err := errors.Join(f.writeRecord(syncedCounterOffset, value), f.blocks.syncData()); err != nil {
 			return counterFloor{}, err
 		}

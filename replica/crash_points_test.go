@@ -172,11 +172,11 @@ func TestOutdatedCounterBlockIsNoRollback(t *testing.T) {
 			a, b := createPair(t, modeFiles)
 			term, path := a.waitForCompleteTerm(), filepath.Join(b.directory, counterFileName)
 			term.requireWrite(0, 1)
-			outdated := readTestFile(t, path)[offset:][:fileBlockSize]
+			outdated := padCounter(readTestFile(t, path))[offset:][:fileBlockSize]
 			term.requireWrite(0, 2)
 			a.crashProcess()
 			b.crashProcess()
-			content := readTestFile(t, path)
+			content := padCounter(readTestFile(t, path))
 			copy(content[offset:], outdated)
 			requireError(t, os.WriteFile(path, content, 0o600), nil)
 			requireEqual(t, "the state of a", continueWithoutWitness(a, b), PeerCurrent)

@@ -119,9 +119,13 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		if err := c.updateCounter(u); err != nil {
 			return err
 		}
+		var begun position
+		if u.Begun.Token == session.Token { // A position of an earlier term is from the primary's counter, which may be incomplete.
+			begun = u.Begun
+		}
 		// storeLogRecord syncs the counter before the state, and the timeout of an update allows for only one such sync.
 		if c.host.log == nil || !c.counter.isComplete.Load() {
-			if err := c.counter.syncBegun(u.Begun); err != nil {
+			if err := c.counter.syncBegun(begun); err != nil {
 				return err
 			}
 		}
@@ -143,7 +147,7 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		if err != nil {
 			return err
 		}
-		return c.counter.syncBegun(u.Begun)
+		return c.counter.syncBegun(begun)
 	})
 }
 

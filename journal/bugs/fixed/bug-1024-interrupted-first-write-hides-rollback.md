@@ -6,7 +6,7 @@
 - **Invariant:** After a crash at any point, a copy with a complete counter knows its last write in the term of its stored generation. That is `Begun` while
   `Begun` is in that term, and sequence 0 before. The block that moves `Begun` to a later term has it too, and `LastSequences` has it from the advance on.
   A counter is complete before the copy stores a generation.
-- **Fix:** The first block of the counter has the inherited write after its record. Writes and updates carry it, so a secondary of the interrupted term keeps it too.
+- **Fix:** The counter has the inherited write after each record ([1030](bug-1030-torn-counter-hides-rollback.md)). Writes and updates carry it, so a secondary of the interrupted term keeps it too.
 - **Rejected:** To store `LastSequences` before the first write takes another sync in each term, and covers no secondary.
 - **Test:** `TestDivergenceCheckIsExactAtEveryCrashPoint` in `replica` enumerates 3 snapshots and 12 crash points, with and without a power loss of the counter.
   It also requires that no copy is refused without a rollback. `TestSecondaryKeepsInheritedWriteOfInterruptedTerm` has three copies.
