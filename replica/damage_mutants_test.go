@@ -14,6 +14,7 @@ func TestRemovingStorageCheckFailsTest(t *testing.T) {
 		{"a snapshot overwrites the segment", "log_file.go", "firstSegmentIndex+f.snapshotBlockCount <= f.header.StartIndex", "true", "PowerLossLeaves"},
 		{"a segment exceeds its half", "log_file.go", "if limit > 0 && ", "if false && ", "StateFileCommitsOnFull"},
 		{"the floor is not synced", "counter.go", "value), f.blocks.syncData())", "value))", "LossOfUnsyncedCounter"},
+		{"one block has the inherited write", "counter.go", "if f.isComplete.Load()", "if f.isComplete.Load() && offset == 0", "LastWriteSurvives"},
 		{"idle copies survive the state file", "host.go", "context.AfterFunc(h.log.ctx, h.failCopies)", "", "FailedStateFileLeaves"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

@@ -50,7 +50,6 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"an unchanged state needs no sync", "secondary.go", "c.counter.syncBegun(begun)\n\t})\n}\n\nfunc", "nil\n})\n}\n\nfunc", "UpdateSyncsCounterOnce"},
 		{"an earlier term completes a counter", "secondary.go", "if u.Begun.Token == session.Token", "if true", "PositionOfEarlierTerm"},
 		{"an advance completes no counter", "advance.go", "if !c.counter.isComplete.Load()", "if false", "AdvanceCompletes"},
-		{"one block has the inherited write", "counter.go", "if f.isComplete.Load()", "if f.isComplete.Load() && offset == 0", "LastWriteSurvives"},
 		{"any block has the inherited write", "counter.go", " && record.Value.Begun.Token == value.Begun.Token", "", "LastWriteSurvives"},
 		{"the third block completes a counter", "counter.go", "if !hasTrailer && offset == latestCounterOffset", "if false", "EarlierReleaseLeaves"},
 		{"an update syncs the counter twice", "counter.go", "f.syncedBegun.raiseTo(value.Begun)", "", "UpdateSyncsCounterOnce"},
