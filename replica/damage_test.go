@@ -183,6 +183,7 @@ func TestLossOfUnsyncedCounterIsNoRollback(t *testing.T) {
 // Bug 760. No write syncs the counter that the advance has raised.
 func TestLossOfUnsyncedCounterAfterAdvanceIsNoRollback(t *testing.T) {
 	a, _ := createPair(t, modeLog)
+	a.getCopy().counter.isComplete.Store(true) // The advance would sync an incomplete counter itself.
 	cutPower := a.trackCounterSyncs()
 	requireError(t, a.waitForCompleteTerm().advanceUnless(t.Context(), func() bool { return false }), nil)
 	cutPower()
