@@ -23,9 +23,10 @@ type liveness struct {
 	wasReached bool
 }
 
-// isDown includes the restart wait, because an acceptor in a crash loop answers and never votes.
+// isDown includes the restart wait after a failure, because an acceptor in a crash loop answers and never votes.
 func (s *step) isDown(member placement.MemberID) bool {
-	return s.isUnresponsive(member) || s.Reports[member].IsInRestartWait
+	entry, isKnown := s.liveness[member]
+	return s.isUnresponsive(member) || s.Reports[member].IsInRestartWait && isKnown && !entry.isResponsive
 }
 
 // updateLiveness counts no time of an outage, so that the last acceptors to return from one are not excluded.

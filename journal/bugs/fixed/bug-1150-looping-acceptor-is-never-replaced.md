@@ -3,7 +3,7 @@
 - **Found by:** an independent tester (a model). `d0ca6e42` has it too.
 - **How it showed:** An acceptor was killed 4 s after each start, so it never voted. With `--replace-after 20s`, it was still a member after 140 s.
 - **Cause:** Each answer in its restart wait began the controller's count again.
-- **Fix:** A restart wait counts as down. The exclusion itself still needs a missing answer, so an acceptor that has just returned stays. The tester's acceptor is now excluded, and not readmitted.
+- **Fix:** A restart wait after a missing answer counts as down. The exclusion itself still needs a missing answer, so an acceptor that has just returned stays. The tester's acceptor is now excluded, and not readmitted.
 - **A regression of the first fix:** A second tester put 5 of 12 acceptors into crash loops, and two were excluded, because the rule for outages counted only missing answers. Both rules now share `isDown`.
 - **Tests:** `TestAcceptorInCrashLoopIsReplaced` and `TestCrashLoopsOfManyAcceptorsReplaceNothing`.
 - **Cost:** The readmission of an excluded acceptor takes one restart wait longer.
