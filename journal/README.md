@@ -12,6 +12,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 [The check of the limits](checks/limits-under-crash-loops.md) lists what crash loops do to each bounded table.
+[The scenarios on one machine](checks/one-machine-after-limit-fixes.md) compare those fixes with the release.
 
 ## Decisions
 
@@ -456,6 +457,7 @@ the history of expirations.
   [930](bugs/fixed/bug-930-map-searches-starve-acceptors.md), [1062](bugs/fixed/bug-1062-registrations-starve-acceptors.md), [1063](bugs/fixed/bug-1063-echo-is-read-as-incarnation.md)
 - **A cost or a limit held only for small sizes:** [1180](bugs/fixed/bug-1180-large-volume-ends-term.md), [1181](bugs/fixed/bug-1181-large-rebuild-never-ends.md),
   [1182](bugs/fixed/bug-1182-full-agent-exits-late.md)
+- **A descriptor outlived its file:** [1152](bugs/fixed/bug-1152-sync-overlaps-close.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)

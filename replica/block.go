@@ -39,7 +39,9 @@ type diskFile struct{ *os.File }
 
 func (f diskFile) syncData() error { return atomicfile.SyncData(f.File) }
 
-func (f diskFile) writeBack() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
+func (f diskFile) writeBack() {
+	_ = atomicfile.CallWithDescriptor(f.File, func(descriptor int) error { return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+}
 
 // allocateSpace checks the free space first, because a failed fallocate keeps all that it could get. Without fallocate, writes extend the file.
 func (f diskFile) allocateSpace(size int64) error {

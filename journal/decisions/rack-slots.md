@@ -48,6 +48,8 @@ In the last two rows, a real-time process took random periods of 10 to 300 ms fr
 | 12% | 5,533 (20 volumes had not moved after 7 s); 3,317 | 37,548; 6,042 |
 | 25% | Over 7,000: a third of the VMs had not learnt the holder when the two runs ended. | 65,156; 41,881 |
 
+Three later pairs, of `328fa89f` and `f8282bb1`, had 2,597, 2,194 and 2,687 ms against 2,452, 2,307 and 2,311 ms. They lost no lease, and used the same CPU time.
+
 Two further runs did not reach time 0, because the host withheld over 1,000 CPU seconds from each.
 
 ## What remains

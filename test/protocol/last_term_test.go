@@ -20,6 +20,11 @@ func (c *cell) checkRankAfterHandover(first *testbed.Claim, restartDelay time.Du
 	second := c.b.Acquire(volume, setStandbyRank)
 	c.RunFor(renewInterval)
 	first.Release()
+	return c.checkRankAfterRelease(second, restartDelay)
+}
+
+func (c *cell) checkRankAfterRelease(second *testbed.Claim, restartDelay time.Duration) error {
+	c.t.Helper()
 	earlierHolder := c.a.Acquire(volume)
 	c.requireWinner(second, earlierHolder)
 	rival := c.AddServer("c").Acquire(volume, setStandbyRank)
@@ -55,9 +60,12 @@ func TestReleaserKeepsItsRankIfMemberMissedRelease(t *testing.T) {
 // The prepare arrives after the successor's propose, so no acceptance follows it.
 func TestReleaserKeepsItsRankIfItsPrepareFollowsHandover(t *testing.T) {
 	runOnCells(t, func(c *cell) {
-		first := c.holdSteadily()
+		first, second := c.holdSteadily(), c.b.Acquire(volume, setStandbyRank)
 		c.delayLinks(c.a, 20*time.Millisecond)
-		if err := c.checkRankAfterHandover(first, 4*time.Second); err != nil {
+		c.RunFor(renewInterval)
+		first.Release()
+		c.RunUntilTrue("b holds", time.Second, second.IsHeld)
+		if err := c.checkRankAfterRelease(second, 4*time.Second); err != nil {
 			c.t.Fatal(err)
 		}
 	})

@@ -75,3 +75,20 @@ func TestPausedSharedWriterNeitherBlocksNorRevertsAnother(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1152: the race detector reports a sync that holds no reference to the descriptor.
+func TestSyncDataMayOverlapClose(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeErrors := make(chan error)
+	go func() { closeErrors <- file.Close() }()
+	_ = atomicfile.SyncData(file)
+	if err := <-closeErrors; err != nil {
+		t.Fatal(err)
+	}
+	if err := atomicfile.SyncData(file); err == nil {
+		t.Error("SyncData() of a closed file = nil, expected an error")
+	}
+}

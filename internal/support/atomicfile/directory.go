@@ -1,6 +1,7 @@
 package atomicfile
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -60,10 +61,22 @@ func copyAttributesInDirectory(file, directory *os.File, replacedName string, mo
 
 // SyncData is File.Sync without the file's times. After an overwrite it therefore needs no commit of the file system's journal.
 func SyncData(file *os.File) error {
-	if err := retryInterrupted(func() error { return unix.Fdatasync(int(file.Fd())) }); err != nil {
+	if err := CallWithDescriptor(file, unix.Fdatasync); err != nil {
 		return &fs.PathError{Op: "sync", Path: file.Name(), Err: err}
 	}
 	return nil
+}
+
+// CallWithDescriptor makes a system call that may overlap file.Close, which must not free the descriptor for another file meanwhile.
+func CallWithDescriptor(file *os.File, call func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		err = retryInterrupted(func() error { return call(int(descriptor)) })
+	})
+	return cmp.Or(controlErr, err)
 }
 
 // retryInterrupted repeats call after EINTR, which FUSE and network file systems return despite SA_RESTART.

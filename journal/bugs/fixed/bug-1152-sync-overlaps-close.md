@@ -1,0 +1,7 @@
+# Bug 1152: a sync of the write counter could overlap the closing of its file
+
+- **Found by:** the race detector in CI, after the fix of [bug 1025](bug-1025-snapshot-before-first-write.md) had added a sync to each advance of the generation.
+- **How it showed:** A copy was closed while a term's goroutine still synced the counter. `SyncData` could then have synced another file with the same descriptor, and reported success.
+- **Cause:** `File.Fd` holds no reference to the descriptor.
+- **Fix:** `SyncData` and `writeBack` go through `atomicfile.CallWithDescriptor`, which holds one.
+- **Test:** `TestSyncDataMayOverlapClose`, under the race detector.
