@@ -62,11 +62,9 @@ Testers of the fixes for those finds showed further cases of 972 and 999, and th
 | Fixes 746, 870, 871, 952 and 1060 to 1062 | | 1063 to 1065; later handovers on saturated CPUs (746) | The first reproductions of the first four |
 | Fixes 1002 to 1005 and 1130 to 1135 | | In 1131 | 18 recoveries, and four from an outdated backup without an overlap |
 | Fixes 1160, 1161 and 1180 to 1183 | | 1162 | 45,000 writes of up to 1 TiB under 50 power losses |
+| Fixes 1024 to 1028 | 1030 | 1029, 1031 | 27,265 writes under random faults, upgrades and a downgrade |
 
 They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFollowChangeOfCell` less strict, and those were repaired. `TestReturnOfCopyTakesFewSyncs` allows the sync that 902 adds.
-
-No test fails without these parts of fixes: `deriveMoves` in `DeclareMoves` (1135), the calls in `inventory_checks.go` (1132, 1133), the planner's skipped passes (1134), the timeout's use in `runAgent` (1182),
-and `ReportSlowStep` in `serveMirrorWrite` (1028).
 
 ## Leads that nobody has traced
 
