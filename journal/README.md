@@ -142,6 +142,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
+- **A change of the monitor needs no evidence of reach:** [1085](bugs/open/bug-1085-map-starts-fallback-without-reach.md)
+- **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -439,8 +441,7 @@ the history of expirations.
   [744](bugs/fixed/bug-744-standby-absent-after-lapse.md), [745](bugs/fixed/bug-745-distant-client-finds-no-fast-holder.md),
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1080](bugs/fixed/bug-1080-standby-fails-with-holder.md),
   [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
-  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md),
-  [1085](bugs/fixed/bug-1085-map-starts-fallback-without-reach.md)
+  [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)
@@ -461,7 +462,7 @@ the history of expirations.
 - **A descriptor outlived its file:** [1152](bugs/fixed/bug-1152-sync-overlaps-close.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
-- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1131](bugs/fixed/bug-1131-replacement-drops-acl.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md), [1133](bugs/fixed/bug-1133-frozen-count-waits-for-pause.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (
@@ -167,22 +169,39 @@ func TestHolderThatOnlyTransmitsStopsBeforeItIsReported(t *testing.T) {
 	})
 }
 
-// Bug 1085. The map arrives by TCP, and moves the monitor into the holder's rack.
+// changeMapAfterReceiveFailure gives the holder a map by TCP, delay after its last datagram has arrived. The map moves its monitor into its rack.
+func (p *pair) changeMapAfterReceiveFailure(delay time.Duration) {
+	p.t.Helper()
+	p.startTerm()
+	former := p.findMonitor()
+	moved, err := p.Map.DeriveNext(func(next *placement.Map) {
+		index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
+		next.Acceptors[index].Location = holderLocation
+	})
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.Block(to(p.holder))
+	p.RunFor(delay)
+	p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+}
+
+// Bug 1085.
 func TestNewMapDoesNotDelayFailoverOfHolderThatOnlyTransmits(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
-		p.startTerm()
-		former := p.findMonitor()
-		moved, err := p.Map.DeriveNext(func(next *placement.Map) {
-			index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
-			next.Acceptors[index].Location = holderLocation
-		})
-		if err != nil {
-			p.t.Fatal(err)
-		}
-		p.Block(to(p.holder))
-		p.RunFor(300 * time.Millisecond)
-		p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+		p.changeMapAfterReceiveFailure(300 * time.Millisecond)
 		p.waitForTakeover()
+	})
+}
+
+func TestNewMapDoesNotDelayFailoverOfHolderThatIsNotYetAtRisk(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.changeMapAfterReceiveFailure(10 * time.Millisecond)
+		var err error
+		if delay := p.RunUntilTrue("the standby holds", 15*time.Second, p.waiting.IsHeld); delay > time.Second {
+			err = fmt.Errorf("the takeover took %s, expected at most 1s", delay)
+		}
+		testenv.ExpectFailure(p.t, 1085, err)
 	})
 }
 

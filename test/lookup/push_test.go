@@ -276,10 +276,10 @@ func TestWaitsFollowChangeOfCell(t *testing.T) {
 		member.Stop()
 	}
 	c.Block(from(c.members[0]), isPush)
-	expected := 0
+	expected := 2
 	c.vm.Engine.VisitWaitMembers(func(member *channel.Peer) {
-		if member.Address != c.members[0].Address() {
-			expected++
+		if member.Address == c.members[0].Address() {
+			expected--
 		}
 	})
 	if count := len(registrations.Packets); count == 0 || count != expected || slices.ContainsFunc(registrations.Packets, to(c.members[0])) {

@@ -2,6 +2,7 @@ package atomicfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,8 +48,11 @@ func copyExistingAttributes(file *os.File, replacedPath string, replaced fs.File
 	}
 	// The ACL precedes the mode, whose group bits are the ACL's mask and would otherwise apply to the owning group.
 	acl := readAttribute(func(buffer []byte) (int, error) { return unix.Getxattr(replacedPath, aclAttribute, buffer) })
-	aclErr := setACL(file, acl)
-	if err := file.Chmod(replaced.Mode().Perm()); err != nil {
+	aclErr, mode := setACL(file, acl), replaced.Mode().Perm()
+	if aclErr != nil && readACL(file) == nil {
+		mode &^= findDeniedGroupBits(acl)
+	}
+	if err := file.Chmod(mode); err != nil {
 		return err
 	}
 	// A user namespace gets EINVAL for an ACL with unmapped IDs. The file then keeps the one that it has inherited.
@@ -56,6 +60,17 @@ func copyExistingAttributes(file *os.File, replacedPath string, replaced fs.File
 		return fmt.Errorf("copy the ACL of %s: %w", replaced.Name(), aclErr)
 	}
 	return nil
+}
+
+// findDeniedGroupBits returns the bits of a mode that acl denies the owning group.
+func findDeniedGroupBits(acl []byte) fs.FileMode {
+	const headerSize, entrySize, owningGroupTag = 4, 8, 4
+	for offset := headerSize; offset+entrySize <= len(acl); offset += entrySize {
+		if binary.LittleEndian.Uint16(acl[offset:]) == owningGroupTag {
+			return fs.FileMode(^binary.LittleEndian.Uint16(acl[offset+2:])&0o7) << 3
+		}
+	}
+	return 0
 }
 
 func copyOwner(file *os.File, replaced fs.FileInfo) error {

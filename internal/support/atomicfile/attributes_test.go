@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const aclAttribute = "system.posix_acl_access"
@@ -108,4 +109,9 @@ func TestUserNamespaceReplacesFileWithUnmappedIDInACL(t *testing.T) {
 	if content, err := os.ReadFile(path); string(content) != "new" {
 		t.Errorf("ReadFile() = %q, %v, expected the new content", content, err)
 	}
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("Stat() = %+v, %v, expected the mode 0600 without the ACL's mask", info, err)
+	}
+	_, err := unix.Getxattr(path, aclAttribute, nil)
+	testenv.ExpectFailure(t, 1131, err)
 }

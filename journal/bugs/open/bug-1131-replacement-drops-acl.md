@@ -1,4 +1,4 @@
-# Bug 1131: a replaced file lost its ACL
+# Bug 1131: a replaced file lost its ACL (open in user namespaces)
 
 **Found by** an independent tester (a model).
 
@@ -11,7 +11,9 @@ label, where the process may, except capabilities and integrity hashes. This cov
 files. An acceptor's state files are private, and keep nothing. No host with SELinux was available.
 
 **A regression of the first fix.** A second tester ran the store and `volume delete` in a user namespace, on files whose ACL named an unmapped account. Both failed, because
-Linux lets no such process set that ACL. The file now keeps the ACL that it inherits from its directory, as before the fix.
+Linux lets no such process set that ACL. The file now keeps the ACL that it inherits from its directory, as before the fix. Without one, the owning group keeps only the access that the ACL gave it.
+
+**Still open.** There the unmapped account loses its access without an error. Only a write in place could keep the ACL, and that is not atomic. The second test marks this.
 
 **Tests.** `TestReplacementHasExtendedAttributesOfReplacedFile` and `TestUserNamespaceReplacesFileWithUnmappedIDInACL`.
 
