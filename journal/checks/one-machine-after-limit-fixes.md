@@ -13,4 +13,5 @@
 | `failover/server` (4) | Freeze p99 (ms) | 560; 579; 531 | 543; 550; 550 |
 | | Unknown lookups (%) | 0.0005; 0; 0.0005 | **0.16; 0.14; 0.14** |
 
-The two bold rows are worse than in the release. Neither has been traced.
+The two bold rows are worse than in the release. The first has not been traced. In a further run of the second, no call was unknown. The 24 most frequent pairs of observer and holder were watches
+of the three servers that had just resumed from their pause of 11 s. That fits [the yielding of watches after a stall](../decisions/load-shedding.md#how-long-watches-yield).
