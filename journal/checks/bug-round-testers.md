@@ -63,11 +63,15 @@ Testers of the fixes for those finds showed further cases of 972 and 999, and th
 | Fixes 1002 to 1005 and 1130 to 1135 | | In 1131 | 18 recoveries, and four from an outdated backup without an overlap |
 | Fixes 1160, 1161 and 1180 to 1183 | | 1162 | 45,000 writes of up to 1 TiB under 50 power losses |
 | Fixes 1024 to 1028 | 1030 | 1029, 1031 | 27,265 writes under random faults, upgrades and a downgrade |
+| Fixes 1041, 1063 to 1065, 1080 and 1085, and the second ones of 1131, 1150 and 1151 | In 1085 and 1131 | | 4,050 transfers, 2,400 contested tries, and the first reproduction of 1080 |
+| Recorded histories and the upgrade, at `7f328603` | The first lead below | | Nine histories with 32,223 successions and 418,000 answers had no overlap or stale answer. Two upgrades from `d0ca6e42` lost none of 1,500 leases and 50,208 writes. |
 
 They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFollowChangeOfCell` less strict, and those were repaired. `TestReturnOfCopyTakesFewSyncs` allows the sync that 902 adds.
 
 ## Leads that nobody has traced
 
+- With fast failover and leases of 2 s, one dead ECMP path of eight during `volume move` ended five healthy terms in one history, and two in another. In the first, both ports of the beacons may have
+  been on that path. In the second, there was no lapse. One run of `328fa89f` with the second's faults lost none.
 - One move of 131,072 volumes lost 7,185 of 20,000 leases with fast failover, on shared CPUs and with a full deny list. Alone and without that list, it lost none.
 - Lookups that wait in the agent use up the quota that `Acquire` shares, so 5 of 56 large calls were refused beside a flood.
 - A healthy client with 4,000 callers on its heartbeat connection lost its session in 2 of 12 trials, on a host with steal time.
