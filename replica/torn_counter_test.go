@@ -78,7 +78,7 @@ func TestLastWriteSurvivesEverySubsetOfBlocks(t *testing.T) {
 	}
 }
 
-// Bug 1030. d0ca6e42 rewrites the first two blocks when it opens the counter, and syncs no write.
+// Bug 1030. 328fa89f rewrites the first two blocks when it opens the counter, and syncs no write.
 func TestEarlierReleaseLeavesCounterIncomplete(t *testing.T) {
 	counter, err := openCounterFile(newTestFile(t).directory.File)
 	requireError(t, err, nil)

@@ -64,6 +64,7 @@ Testers of the fixes for those finds showed further cases of 972 and 999, and th
 | Fixes 1160, 1161 and 1180 to 1183 | | 1162 | 45,000 writes of up to 1 TiB under 50 power losses |
 | Fixes 1024 to 1028 | 1030 | 1029, 1031 | 27,265 writes under random faults, upgrades and a downgrade |
 | Fixes 1041, 1063 to 1065, 1080 and 1085, and the second ones of 1131, 1150 and 1151 | In 1085 and 1131 | | 4,050 transfers, 2,400 contested tries, and the first reproduction of 1080 |
+| Fixes 1029 to 1031 and 1152, and the third one of 1150 | In 1150 | | 40,704 writes under random faults, and 246 idle failovers. Bug 1031 did not show on real processes before its fix. |
 | Recorded histories and the upgrade, at `7f328603` | The first lead below | | Nine histories with 32,223 successions and 418,000 answers had no overlap or stale answer. Two upgrades from `d0ca6e42` lost none of 1,500 leases and 50,208 writes. |
 
 They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFollowChangeOfCell` less strict, and those were repaired. `TestReturnOfCopyTakesFewSyncs` allows the sync that 902 adds.
@@ -91,6 +92,7 @@ They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFol
 
 These come from reading alone:
 
+- `syncBegun` keeps `isComplete` after a failed sync, so a later advance may skip its sync (bug 1025). The example's `checksums.go` syncs without a reference to its descriptor (bug 1152).
 - Acceptors of `d0ca6e42` ignore `FlagIfLive`, so a suspended move may create a record there that delays the next holder. New monitors ignore the hold-down of such a server.
 - A session's timeout in the agent does not grow with F14.
 - `wait` touches no disk on an idle secondary, so a hung disk may count as current.

@@ -82,7 +82,8 @@ func setExcluded(isExcluded bool) func(*placement.Map, placement.MemberID) {
 
 func (s *step) readmitAcceptors() (*change, error) {
 	returned := s.selectAcceptors(func(member placement.MemberID) bool {
-		return s.isExcluded(member) && (s.hasStableLiveness(member, true) || s.readmitsAtOnce && s.isResponsive(member))
+		isStable := s.hasStableLiveness(member, true) && !s.Reports[member].IsInRestartWait
+		return s.isExcluded(member) && (isStable || s.readmitsAtOnce && s.isResponsive(member))
 	})
 	return changeAcceptors(ActionReadmit, returned, setExcluded(false)), nil
 }

@@ -147,6 +147,21 @@ func TestAcceptorInCrashLoopIsReplaced(t *testing.T) {
 	holder.requireUninterrupted()
 }
 
+func TestExcludedAcceptorThatNeverVotesIsNotReadmitted(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDEFG"))
+	looping, first := c.findAcceptor(c.getHead().Cells[0].Members[0]), c.startProcess(runController)
+	c.runCrashLoops(looping)
+	first.kill()
+	second := c.startProcess(runController)
+	for range 2 * replaceAfter / (4 * time.Second) {
+		looping.restartWith(looping.state)
+		c.world.RunFor(4 * time.Second)
+		if !slices.Equal(second.status.Excluded, []string{looping.Name}) {
+			t.Fatalf("Excluded = %v, expected %s", second.status.Excluded, looping.Name)
+		}
+	}
+}
+
 func TestCrashLoopsOfManyAcceptorsReplaceNothing(t *testing.T) {
 	c := newCluster(t, 0, makeFleet("a", 1, 3, 6, 1))
 	c.startProcess(runController)
