@@ -231,6 +231,23 @@ func TestRegisteredTryFailsWhenStandbyWins(t *testing.T) {
 	})
 }
 
+// G3, G6. The record is free, so the push must not report a holder.
+func TestRegisteredTryIsRefusedAsStaleAfterRecovery(t *testing.T) {
+	c := newCell(t)
+	renewal := wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Duration: time.Second, Generation: firstGeneration.ComputeNext(1)}
+	c.askAll(c.AddPeer("holder"), renewal, wire.KindAccept)
+	try, acceptor := c.AddPeer("try"), c.Acceptors[0]
+	acceptor.Restart()
+	c.Acceptors[1].RefusesRecoveryReads = true
+	c.RunFor(c.GetRestartWait() + time.Second)
+	try.Ask(acceptor, wire.Entry{Kind: wire.KindPrepare, Flags: wire.FlagTry | wire.FlagRegister, Key: volume.Key, Counter: 2, Generation: firstGeneration})
+	c.Acceptors[1].RefusesRecoveryReads = false
+	c.RunUntilTrue("the try gets a push", leaseDuration, func() bool { return len(try.Pushes) > 0 })
+	if push := try.Pushes[0]; push.Kind != wire.KindRefuse || wire.Refusal(push.Position) != wire.RefusalStaleGeneration {
+		t.Errorf("the push is %q, expected a refusal with RefusalStaleGeneration", &push)
+	}
+}
+
 // S8.
 func TestCancelledTryWithdrawsItsWaiter(t *testing.T) {
 	runOnCells(t, func(c *cell) {
