@@ -33,7 +33,7 @@ func TestStoppedWatchersDisplaceNoWait(t *testing.T) {
 	c.requirePush(time.Second)
 }
 
-// Bug 1160: a member evicts a client that does not acknowledge its probe, with its waits for all volumes.
+// Bug 1160: a full volume drops the wait of a client that does not acknowledge its probe. The client cannot tell which one.
 func TestEvictedWatcherRegistersAllWaitsAgain(t *testing.T) {
 	c := newCell(t)
 	c.holdSteadily()
@@ -43,7 +43,7 @@ func TestEvictedWatcherRegistersAllWaitsAgain(t *testing.T) {
 	watchAll(vm, claims)
 	c.RunFor(2 * leaseDuration)
 	partition := c.Block(involving(vm))
-	c.runWatchers("other", 900)
+	c.runWatchers("other", 1500)
 	c.RunFor(leaseDuration)
 	partition.Remove()
 	keys := map[placement.VolumeKey]bool{}
@@ -57,6 +57,23 @@ func TestEvictedWatcherRegistersAllWaitsAgain(t *testing.T) {
 	if len(keys) != 1+len(claims) {
 		t.Errorf("%d volumes are registered after the partition, expected %d", len(keys), 1+len(claims))
 	}
+}
+
+// Bug 1162.
+func TestFullVolumeCostsPausedWatcherNoOtherWait(t *testing.T) {
+	c := newWatchedCell(t)
+	other := testbed.MakeVolume(1)
+	holder := c.a.Hold(other)
+	c.b.Acquire(other)
+	answers := c.vm.Watch(other)
+	c.RunFor(3 * leaseDuration)
+	c.vm.Host().Pause(false)
+	c.runWatchers("other", 1500)
+	c.RunFor(leaseDuration)
+	c.vm.Host().Resume()
+	c.RunFor(renewInterval / 3)
+	holder.Release()
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", time.Second)
 }
 
 func TestEvictedWatcherIsPromptAfterItsReturn(t *testing.T) {

@@ -88,6 +88,23 @@ func TestHalfFullWaitTableEvictsSilentClient(t *testing.T) {
 	}
 }
 
+// Bug 1162.
+func TestClientWithTimedOutProbeIsEvictedOnceTableIsCrowded(t *testing.T) {
+	table := newTestWaitTable()
+	table.addStanding(1, findOrAddNumberedClient(table, 1, 0), &placement.VolumeKey{}, false, true)
+	v := table.volumes.Find(placement.VolumeKey{})
+	table.probeSilentClients(clock.Instant(2*table.lifetime), v)
+	now := runWaitTable(table, 4*table.lifetime)
+	client := v.waits[0].client
+	if client.isEvicted || !client.peer.IsIdle() {
+		t.Fatalf("isEvicted = %t and IsIdle() = %t in an empty table, expected false and true", client.isEvicted, client.peer.IsIdle())
+	}
+	table.waitCount += maxWaits / 2
+	if table.sweep(now); !client.isEvicted {
+		t.Error("isEvicted = false in a crowded table, expected true")
+	}
+}
+
 // Bug 1161: at one step per timing.SweepInterval, the removal would take 32 s.
 func TestWaitsOfEvictedClientAreRemovedPromptly(t *testing.T) {
 	table := newTestWaitTable()

@@ -28,7 +28,7 @@ type waitingClient struct {
 	aliveAt clock.Instant
 	// probedAt is the start of the latest probe. It is unanswered while it exceeds aliveAt.
 	probedAt clock.Instant
-	// priorEvictionCount is waitTable.evictionCount at the creation.
+	// priorEvictionCount is waitTable.evictionCount at the creation, or at the latest loss of a wait during a probe.
 	priorEvictionCount uint64
 	// isEvicted tells that all its waits have ended, and that it is no longer in waitTable.clients.
 	isEvicted bool
@@ -59,7 +59,7 @@ func (t *waitTable) findOrAddClient(now clock.Instant, from netip.AddrPort, head
 }
 
 // getIncarnation returns the answer to a registration from the sender of header. It changes with a restart of the acceptor
-// and with an eviction of that client, which then registers all its waits again.
+// and with an eviction of that client or of one of its waits. The client then registers all its waits again.
 func (t *waitTable) getIncarnation(header *wire.Header) uint64 {
 	incarnation := t.config.Incarnation
 	if client := t.clients[getClientID(header)]; client != nil {
@@ -81,21 +81,35 @@ func (t *waitTable) observeAck(now clock.Instant, header *wire.Header) {
 // probeSilentClients is for a limit that is half used. A standing wait would outlast its process by standingWaitLifetime.
 func (t *waitTable) probeSilentClients(now clock.Instant, v *awaitedVolume) {
 	for _, w := range v.waits {
-		if client := w.client; client.probedAt <= client.aliveAt && now.Sub(client.aliveAt) > t.lifetime {
+		if client := w.client; client.hasUnansweredProbe() {
+			t.evictIfCrowded(now, client)
+		} else if now.Sub(client.aliveAt) > t.lifetime {
 			client.probedAt = now
 			t.probeQueue.Mark(client.peer, 0)
 		}
 	}
 }
 
-// encodeProbe appends a push that names no term, which a client only acknowledges. It evicts a client whose probe has
-// timed out for as long as a push is retransmitted.
+func (c *waitingClient) hasUnansweredProbe() bool { return c.probedAt > c.aliveAt }
+
+// hasProbeTimedOut reports whether the latest probe of client has been lost for as long as a push is retransmitted.
+func (t *waitTable) hasProbeTimedOut(now clock.Instant, client *waitingClient) bool {
+	return client.hasUnansweredProbe() && !client.peer.IsResponsive() && now.Sub(client.probedAt) > t.lifetime
+}
+
+// encodeProbe appends a push that names no term, which a client only acknowledges.
 func (t *waitTable) encodeProbe(now clock.Instant, peer *channel.Peer, _ uint32, batch *wire.Batch) {
-	switch client := peer.Context.(*waitingClient); {
-	case client.isEvicted || client.probedAt <= client.aliveAt:
-	case peer.IsResponsive() || now.Sub(client.probedAt) <= t.lifetime:
+	client := peer.Context.(*waitingClient)
+	if !client.isEvicted && client.hasUnansweredProbe() && !t.hasProbeTimedOut(now, client) {
 		batch.Append(&wire.Entry{Kind: wire.KindEnded})
-	default:
+	}
+	t.evictIfCrowded(now, client)
+}
+
+// evictIfCrowded ends all waits of client if its probe has timed out. A crowded volume alone is no reason, because the
+// client may be paused, and would then miss the pushes for its other volumes.
+func (t *waitTable) evictIfCrowded(now clock.Instant, client *waitingClient) {
+	if !client.isEvicted && t.isCrowded() && t.hasProbeTimedOut(now, client) {
 		t.evictionCount++
 		t.evictedWaitCount += client.waitCount
 		client.isEvicted = true

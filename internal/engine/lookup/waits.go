@@ -46,9 +46,9 @@ type waitTable struct {
 	volumes   slab.Keyed[placement.VolumeKey, awaitedVolume]
 	clients   map[clientID]*waitingClient
 	waitCount int
-	// evictionCount counts the clients that have not acknowledged a probe.
+	// evictionCount counts the evictions of clients, and of single waits, that have not acknowledged a probe.
 	evictionCount uint64
-	// evictedWaitCount counts their waits that have yet to be removed.
+	// evictedWaitCount counts the evicted clients' waits that have yet to be removed.
 	evictedWaitCount int
 	// changed holds the volumes whose pushes are queued at pushAt, and postponed those that wait for the following time.
 	changed, postponed []*awaitedVolume
@@ -130,6 +130,10 @@ func (t *waitTable) freeWaits(now clock.Instant, v *awaitedVolume) {
 	t.probeSilentClients(now, v)
 	if len(v.waits) == maxWaitsPerVolume {
 		oldest := slices.MinFunc(v.waits, func(a, b wait) int { return cmp.Compare(a.client.aliveAt, b.client.aliveAt) })
+		if oldest.client.hasUnansweredProbe() { // See getIncarnation.
+			t.evictionCount++
+			oldest.client.priorEvictionCount = t.evictionCount
+		}
 		t.removeWaits(v, func(w wait) bool { return w == oldest })
 	}
 }

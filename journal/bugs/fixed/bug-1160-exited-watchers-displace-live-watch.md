@@ -7,6 +7,7 @@
 - **Fix:** From 512 waits on, each new wait probes the volume's clients that have been silent for 4.1 s. The probe is a `KindEnded` that names no term, which
   clients of `d0ca6e42` acknowledge too. A client that does not answer for another 4.1 s is evicted with all its waits. A full volume drops the wait of
   the client that has been silent longest. An evicted client that returns gets another incarnation in answer to its next registration, and so registers all its waits again.
+  Since [bug 1162](../open/bug-1162-evicted-watcher-is-late.md), a crowded volume alone evicts no client.
 - **Rejected:** A withdrawal in `Close` does not cover a crash. A refusal at 1,024 would lock a restarted fleet out until its renewal after 10 minutes.
   Probes below half of the limit would add traffic to every idle cluster.
 - **Test:** `TestStoppedWatchersDisplaceNoWait`, `TestEvictedWatcherRegistersAllWaitsAgain` and `TestFullVolumeReplacesWaitOfLongestSilentClient`. The last
