@@ -13,10 +13,20 @@
 `TestChangeOfCellOnLongPathKeepsLease` marks it. With the round trip `r`, a 500 ms lease has `340 ms − r` left when its next renewal leaves.
 The refusal, the fetch, the sessions with the new members and the renewal take `5r`. So it needs `r` below about 55 ms.
 
-These options were calculated, and none was built:
+Prototypes ran in that test, with 20 phases of the change for each round trip. The table counts the lost terms. The test only models the fetch, so the
+shorter fetches and the notification are changes of that model. The sessions and the grace period are changes of the engine.
 
-| Option | Result |
-| --- | --- |
-| Open the new sessions beforehand | `4r` fits up to about 68 ms; the promise is 100 ms. |
-| Renew in the old configuration, up to `max_lease_duration` after the change | Safe, but gains at most one interval when that equals the lease, as it does by default. |
-| Renew in the old configuration for a grace period | Enough, but the barrier (C3) must count from the end of that period, or two holders can overlap. That changes the safety argument, and what an acceptor reports as stored. |
+| Prototype | 60 ms | 70 ms | 80 ms | 90 ms | 100 ms |
+| --- | --- | --- | --- | --- | --- |
+| None | 0 | 20 | 20 | 20 | 20 |
+| Acceptors announce the map at once | 0 | 8 | 19 | 20 | 20 |
+| A renewal interval of 50 ms | 0 | 0 | 18 | 20 | 20 |
+| Sessions with all acceptors beforehand | 0 | 0 | 20 | 19 | 20 |
+| Those sessions, and a fetch of one round trip | 0 | 0 | 0 | 0 | 20 |
+| The map arrives with the refusal | 0 | 0 | 0 | 14 | 11 |
+| Those sessions, and the map with the refusal | 0 | 0 | 0 | 0 | 0 |
+| Members accept renewals of the old epoch for 200 ms | 0 | 0 | 0 | 4 | 6 |
+| The same for 500 ms | 0 | 0 | 0 | 4 | 0 |
+
+None was kept. The only one that suffices needs heartbeats from every server to every acceptor, and a signed map in datagrams. The grace period still loses terms,
+and its prototype is unsafe: the drain (M4) must count from the end of that period, or two holders can overlap.
