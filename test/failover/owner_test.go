@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (
@@ -186,23 +184,18 @@ func (p *pair) changeMapAfterReceiveFailure(delay time.Duration) {
 	p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
 }
 
-// Bug 1085.
+// Bug 1085. The holder is at risk after 300 ms, and not yet after 10 ms.
 func TestNewMapDoesNotDelayFailoverOfHolderThatOnlyTransmits(t *testing.T) {
-	runOnPairs(t, func(p *pair) {
-		p.changeMapAfterReceiveFailure(300 * time.Millisecond)
-		p.waitForTakeover()
-	})
-}
-
-func TestNewMapDoesNotDelayFailoverOfHolderThatIsNotYetAtRisk(t *testing.T) {
-	runOnPairs(t, func(p *pair) {
-		p.changeMapAfterReceiveFailure(10 * time.Millisecond)
-		var err error
-		if delay := p.RunUntilTrue("the standby holds", 15*time.Second, p.waiting.IsHeld); delay > time.Second {
-			err = fmt.Errorf("the takeover took %s, expected at most 1s", delay)
-		}
-		testenv.ExpectFailure(p.t, 1085, err)
-	})
+	t.Parallel()
+	const maxDelay = failoverTimeout + timing.IsolationReportDelay + timing.BeaconPeriod
+	for _, mapDelay := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(mapDelay.String(), func(t *testing.T) {
+			runOnPairs(t, func(p *pair) {
+				p.changeMapAfterReceiveFailure(mapDelay)
+				p.RunUntilTrue("the standby holds", maxDelay-mapDelay, p.waiting.IsHeld)
+			})
+		})
+	}
 }
 
 // cutOffFromFormerMonitor delays the monitor's replies by replyDelay, which also raises the timeout, until the holder selects another

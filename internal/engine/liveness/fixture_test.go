@@ -108,8 +108,14 @@ func (f *fixture) deliverReply(beacon sentEntry) {
 }
 
 func (f *fixture) deliverAcceptorReply(location string, sentAt clock.Instant) {
-	index := slices.IndexFunc(f.clusterMap.Acceptors, func(a placement.Acceptor) bool { return a.Location == location })
-	f.ObserveAcceptorReply(f.now, &wire.Header{Sender: wire.NewAcceptorIdentity(f.clusterMap.Acceptors[index].ID).Sender, SentAt: sentAt})
+	acceptors := f.config.Map.Acceptors
+	index := slices.IndexFunc(acceptors, func(a placement.Acceptor) bool { return a.Location == location })
+	f.ObserveAcceptorReply(f.now, &wire.Header{Sender: wire.NewAcceptorIdentity(acceptors[index].ID).Sender, SentAt: sentAt})
+	f.advanceAt = f.now
+}
+
+func (f *fixture) adoptMap(clusterMap *placement.Map) {
+	f.SetMap(f.now, clusterMap)
 	f.advanceAt = f.now
 }
 

@@ -8,7 +8,7 @@ const (
 	StateDisabled  State = iota // the owner has no failover timeout
 	StateIdle                   // only in Status: the owner has no claims, or its application hangs
 	StateMonitored              // the monitor answers
-	StateAtRisk                 // it does not, and neither has any other acceptor yet (F8, F11)
+	StateAtRisk                 // it does not or is retired, and no other acceptor has answered yet (F8, F11)
 	StateFallback               // other acceptors answer, and the coverage will be revoked (F8, F12)
 	StateHoldDown               // only in Status: StateMonitored with at least twice the timeout, and fewer beacons (F14)
 )

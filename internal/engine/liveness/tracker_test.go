@@ -139,13 +139,13 @@ func TestChangeOfMonitorLeavesGap(t *testing.T) {
 	}{
 		"only acceptors answer": {func(f *fixture) { f.isMonitorDown = true }, time.Second, 1400 * millisecond},
 		"nobody answers":        {func(f *fixture) { f.isMonitorDown, f.areAcceptorsDown = true, true }, 10 * time.Second, 10300 * millisecond},
-		"new map":               {func(f *fixture) { f.SetMap(f.now, buildMap(f.t, 5)) }, timeout + timing.HorizonStep, timeout + timing.HorizonStep + timing.BeaconPeriod},
+		"new map":               {func(f *fixture) { f.adoptMap(buildMap(f.t, 5)) }, timeout + timing.HorizonStep, timeout + timing.HorizonStep + timing.BeaconPeriod},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			start, former := f.now, f.beacons.monitor
 			testCase.injectFault(f)
-			for f.beacons.monitor == former {
+			for f.beacons.monitor == former && f.now.Sub(start) <= testCase.maxDelay {
 				f.runFor(millisecond)
 			}
 			lastBeacon, deregistration := f.sent[len(f.sent)-2], f.getLastSent()
