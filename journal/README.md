@@ -142,7 +142,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
-- **A change of the monitor needs no evidence of reach:** [1085](bugs/open/bug-1085-map-starts-fallback-without-reach.md)
+- **A server has only two flows to a member:** [1241](bugs/open/bug-1241-dead-path-takes-both-ports.md)
 - **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
@@ -469,6 +469,8 @@ the history of expirations.
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
+- **A change of the monitor needed no evidence of reach:** [1085](bugs/fixed/bug-1085-map-starts-fallback-without-reach.md)
+- **A retransmission took the same path:** [1240](bugs/fixed/bug-1240-renewals-stay-on-dead-port.md)
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),

@@ -71,8 +71,6 @@ They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFol
 
 ## Leads that nobody has traced
 
-- With fast failover and leases of 2 s, one dead ECMP path of eight during `volume move` ended five healthy terms in one history, and two in another. In the first, both ports of the beacons may have
-  been on that path. In the second, there was no lapse. One run of `328fa89f` with the second's faults lost none.
 - One move of 131,072 volumes lost 7,185 of 20,000 leases with fast failover, on shared CPUs and with a full deny list. Alone and without that list, it lost none.
 - Lookups that wait in the agent use up the quota that `Acquire` shares, so 5 of 56 large calls were refused beside a flood.
 - A healthy client with 4,000 callers on its heartbeat connection lost its session in 2 of 12 trials, on a host with steal time.

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -86,6 +87,28 @@ func TestChangeOfCellSendsTermsOnlyToNewMembers(t *testing.T) {
 	}
 	c.b = c.AddServer("rival")
 	c.requireProtected(claims[1])
+}
+
+// N9, bug 1240. The renewals for the new members are too large for early repeats (N6), and the replies to the acquisitions
+// keep those members responsive (N5).
+func TestDeadRenewalPortEndsNoTermInChangeOfCell(t *testing.T) {
+	const duration, interval, termCount = 2 * time.Second, 100 * time.Millisecond, 100
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := &cell{Testbed: testbed.New(t, 5, placement.Timing{LeaseDuration: duration}), t: t}
+		c.a = c.AddServer("a")
+		members := c.Map.Cells[0].Members
+		c.changeMembers(members[:3], members[2:])
+		c.changeMembers(members[:3], nil)
+		claims := acquireVolumes(c.a, 0, termCount)
+		c.RunFor(2 * duration)
+		c.Block(from(c.a), func(packet testbed.Packet) bool { return packet.Class == transport.ClassRenewal })
+		c.changeMembers(members[:3], members[2:])
+		for index := range int(2 * duration / interval) {
+			c.a.Acquire(testbed.MakeVolume(termCount + index))
+			c.RunFor(interval)
+		}
+		c.requireHeld(claims...)
+	})
 }
 
 // Each term is attached at the same former members, but only the early one at a majority of the new set.

@@ -1,4 +1,4 @@
-// Package channel decides when a node sends (N1 to N8 in docs/design/timing.md). A caller marks a handle as
+// Package channel decides when a node sends (N1 to N9 in docs/design/timing.md). A caller marks a handle as
 // pending for a peer in a SendQueue. When the window admits a datagram, the send queue's Encoder builds the entries
 // from the caller's current state, and if the datagram is lost the handles become pending again.
 //

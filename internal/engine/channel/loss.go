@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // ObserveReply takes a reply as the acknowledgement of its request, once all its datagrams have arrived (N2).
@@ -220,6 +221,9 @@ func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *sentPacket) {
 func (c *Channel) declareLost(peer *Peer, index int) {
 	if peer.sentPackets[index].isLarge {
 		peer.pathSize.largeLossCount++
+	}
+	if peer.sentPackets[index].class == transport.ClassRenewal {
+		peer.renewalLossCount++
 	}
 	for _, lost := range peer.sentPackets[index].items {
 		peer.pending[lost.sendQueue].add(lost.handle)

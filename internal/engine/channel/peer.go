@@ -39,6 +39,8 @@ type Peer struct {
 	requestSentAt clock.Instant
 	timeoutCount  int
 	timedOutAt    clock.Instant
+	// renewalLossCount counts the datagrams that were lost on the renewal port, and have yet to be replaced on the other one (N9).
+	renewalLossCount int
 	// isLate is set by the limiter if the latest answer was late.
 	isLate bool
 	// wasLate tells that the peer was already known to be late when that request left.

@@ -92,9 +92,6 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 	if batch.Header.IsProbe {
 		f.timeoutAt = c.truncateProbeTime(f.timeoutAt)
 	}
-	if batch.Header.IsProbe && f.class == transport.ClassRenewal && f.packet%2 == 0 {
-		batch.Header.Class = getAlternateClass(f.class)
-	}
 	batch.Header.HasBacklog = !c.fillBatch(now, peer, f, batch, maxSize)
 	if batch.Header.HasBacklog {
 		c.saturatedUntil = now.Add(timing.MaxRoundTrip)
@@ -104,6 +101,11 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 		batch.Discard()
 		c.idleSentPackets = append(c.idleSentPackets, f)
 		return false
+	}
+	if f.class == transport.ClassRenewal && peer.renewalLossCount > 0 { // N9
+		peer.renewalLossCount--
+		f.class = getAlternateClass(f.class)
+		batch.Header.Class = f.class
 	}
 	isRepeatable := batch.Len() <= maxRepeatedSize || (c.config.Layer == wire.LayerLookup && c.isExpiring(f))
 	if (peer.IsResponsive() || peer.isProbeExpedited) && isRepeatable {
