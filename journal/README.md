@@ -131,6 +131,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Chance failures in the tests of commands, runbooks and the audit](decisions/test-reliability-commands.md)
 - [Chance failures in the audit and the scenario tests](decisions/test-reliability-scenarios.md)
 - [The margins of the audit under load](decisions/test-reliability-audit.md)
+- [The build cache and the stages of CI](decisions/ci-resources.md)
 - [Timing and the race detector](decisions/timing-and-the-race-detector.md)
 
 ## Open bugs by cause
@@ -154,7 +155,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
   [574](bugs/open/bug-574-renewal-overtakes-queued-release.md)
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
-  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md)
+  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
+  [1260](bugs/open/bug-1260-last-holder-wins-after-partial-partitions.md)
 - **A client does not learn of its eviction:** [1162](bugs/open/bug-1162-evicted-watcher-is-late.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),

@@ -64,8 +64,8 @@ reproductions were not repeated for this table. "No promise" means that the [gua
 | A secondary pauses just before its primary fails. | No promise: it is stale, so P9 forbids the grant. |
 | A sole copy cannot repair a bad block. | No promise: no other copy is known to have that block. The read fails (bug 188). |
 | A crash in a resynchronization, the upgrade from `4ef5e91` and a cell restart need `Promote`. | No promise: P4 needs a known generation or a complete copy, and this state equals that of bug 441. |
-| A contested new term ends if a member fails while a crashed holder's record blocks another. | The cause of open bug 60's second case. `TestTakeoverOutlastsRecordOfCrashedHolder` covers only an uncontested term. |
-| An abandoned lease returns to its holder under partial partitions. | Listed in open bug 61. **Untraced, and without a test:** seven runs did not reproduce it. The order is a preference. |
+| A contested new term ends if a member fails while a crashed holder's record blocks another. | The cause of open bug 60's second case, and marked there (`TestContestedTakeoverOutlastsRecordOfCrashedHolder`). |
+| An abandoned lease returns to its holder under partial partitions. | Open bug 1260 (`TestLastHolderYieldsAfterPartialPartitions`). |
 
 ## Security
 

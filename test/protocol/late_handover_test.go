@@ -83,6 +83,30 @@ func TestHandoverPassesRecordOfCrashedHolderOnMinority(t *testing.T) {
 	testenv.ExpectFailure(t, 60, c.checkHandover(c.first, c.second))
 }
 
+// The last renewal of a reaches only acceptor 2, which the term of b needs because its renewals miss acceptor 0.
+func TestContestedTakeoverOutlastsRecordOfCrashedHolder(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder, standby := c.holdSteadily(), c.b.Acquire(volume)
+		c.AddServer("third").Acquire(volume, withRank(1))
+		c.delayLinks(c.Acceptors[2], 5*time.Millisecond)
+		c.RunFor(leaseDuration)
+		c.Block(from(c.a), to(c.Acceptors[0]))
+		c.Block(from(c.a), to(c.Acceptors[1]))
+		c.RunUntilTrue("acceptor 2 alone has a renewal", leaseDuration, func() bool {
+			return c.Acceptors[2].Inspect(volume).TimeLeft > max(c.Acceptors[0].Inspect(volume).TimeLeft, c.Acceptors[1].Inspect(volume).TimeLeft)+2*time.Second
+		})
+		c.a.Stop()
+		c.Block(from(c.b), to(c.Acceptors[0]), withKind(wire.KindRenew, wire.KindRenewGroup))
+		c.requireTakeover(holder, standby)
+		c.RunFor(leaseDuration)
+		var err error
+		if !standby.IsHeld() {
+			err = fmt.Errorf("the term ended %s after its grant, expected it to continue", standby.EndedAt-standby.GrantedAt)
+		}
+		testenv.ExpectFailure(c.t, 60, err)
+	})
+}
+
 func TestCandidatesOnLongPathsDoNotPreemptEachOther(t *testing.T) {
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
 		c := newCellOfFive(t)

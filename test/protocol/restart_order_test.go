@@ -293,6 +293,22 @@ func TestLastHolderYieldsWhileRestartedMembersStall(t *testing.T) {
 	runOnCells(t, func(c *cell) { testenv.ExpectFailure(c.t, 246, c.delayStandbyAfterRestartWait(1500*time.Millisecond)) })
 }
 
+// Acceptor 0 has no record of the term, and acceptor 1 does not know the standby.
+func TestLastHolderYieldsAfterPartialPartitions(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		holderPartition := c.Block(involving(c.a), involving(c.Acceptors[0]))
+		c.Block(involving(c.b), involving(c.Acceptors[1]))
+		standby := c.b.Acquire(volume, setStandbyRank)
+		c.RunFor(2 * leaseDuration)
+		holder.Abandon()
+		c.waitForExpiry(holder)
+		holderPartition.Remove()
+		c.delayLinks(c.b, time.Millisecond)
+		testenv.ExpectFailure(c.t, 1260, c.checkWinner(standby, c.a.Acquire(volume)))
+	})
+}
+
 // P4: the last holder needs the only member that has accepted the standby's ballot.
 func TestLastHolderWinsAfterRestartWaitIfStandbyHasMinority(t *testing.T) {
 	runOnCells(t, func(c *cell) {

@@ -12,12 +12,13 @@
 | The releaser wins again, also after its restart | Fixed | `TestReleaserDoesNotWinAgain` |
 | A third candidate fails in mid-attempt | **Open** | `TestHandoverPassesCandidateThatCrashesWhileProposing` |
 | A crashed holder's record on a needed member | **Open** | `TestHandoverPassesRecordOfCrashedHolderOnMinority` |
+| The same record ends a contested new term after 0.9 s (P7), if its renewals miss another member | **Open** | `TestContestedTakeoverOutlastsRecordOfCrashedHolder` |
 
 - **Cause of the fixed case:** Acceptors knew the releaser by its incarnation. Its next process, with the best rank, took the promises from a distant standby.
 - **Fix:** A session with the releaser's name that begins after the release yields as the releaser does.
 - **Cost:** Such a process waits for up to 900 ms if it has a rank above 0, or the standby is dead.
 
-## Why two cases stay open
+## Why these cases stay open
 
 - A majority has accepted the third candidate, so no acceptor can tell it from a holder, and R1 keeps its record for the first grant. The handover takes
   1.045 s with 20 ms each way. To fit P5 at 50 ms, that grant would have to be below 650 ms, which makes [bug 59](bug-59-short-first-grant.md) worse.

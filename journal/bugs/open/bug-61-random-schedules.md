@@ -24,6 +24,3 @@ With `--failover --transitions`, seed 9102178 has a third candidate crash during
 
 Dense seeds 800002902, 810002502 and 810012169 report `stops_first` after a stopped clock, which is outside the model. In the first and the last, the resumed holder
 renews its term (R5) after its successor's has ended, and keeps it beyond the time for which the checker exempts the fault.
-
-On real processes under partial partitions, an abandoned lease returned to its holder in 1 of 59 cases (`5766f0a`) and 2 of 23 (`427732d`).
-Seven runs that aimed at it did not reproduce it. It is not traced, and the marked test does not cover it.
