@@ -19,7 +19,8 @@ LONG_PACKAGES = $(shell go list -e -tags long $(sort $(dir $(shell \
 	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/testsupport/mutation"' .))))
 LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list -e $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
 LONG_FAULT_PACKAGES = $(filter %/test/audit %/test/replicas,$(LONG_PACKAGES))
-LONG_OTHER_PACKAGES = $(filter-out $(LONG_CPU_BOUND_PACKAGES) $(LONG_FAULT_PACKAGES),$(LONG_PACKAGES))
+LONG_EXCLUSIVE_PACKAGES = $(filter %/e2e,$(LONG_PACKAGES))
+LONG_OTHER_PACKAGES = $(filter-out $(LONG_CPU_BOUND_PACKAGES) $(LONG_FAULT_PACKAGES) $(LONG_EXCLUSIVE_PACKAGES),$(LONG_PACKAGES))
 # $(call run_long_tests,JOB_COUNT,PACKAGES)
 run_long_tests = printf '%s\n' $(2) | xargs -n 1 -P $(1) .ci/run-long-tests $(TEST_FLAGS)
 RACE_FLAGS = -race -short $(TEST_FLAGS)
@@ -36,7 +37,7 @@ export RAPID_SEED ?= 1
 export GORACE ?= atexit_sleep_ms=0
 
 .PHONY: build test demo test-race test-long test-modules lint check dist clean
-.PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound test-long-faults test-long-other build-long-tests
+.PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound test-long-faults test-long-other test-long-exclusive build-long-tests
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -61,25 +62,28 @@ test-race-cpu-bound:
 	go test $(RACE_FLAGS) $(filter-out $(SINGLE_THREADED_PACKAGES),$(CPU_BOUND_PACKAGES))
 
 test-long:
-	$(MAKE) --no-print-directory --jobs=1 test-long-cpu-bound build-long-tests test-long-faults test-long-other
+	$(MAKE) --no-print-directory --jobs=1 test-long-cpu-bound build-long-tests test-long-faults test-long-other test-long-exclusive
 
 test-long-cpu-bound:
 	$(call run_long_tests,$$(nproc),$(LONG_CPU_BOUND_PACKAGES))
 
 # Fills the build cache with what the long real-time tests compile: mutants, earlier releases and the packages.
 build-long-tests: dist
-	VOLEASE_TEST_BUILD_ONLY=1 go test -tags long -run '^(TestRemoving|TestEarlierReleasesBuild)' $(LONG_FAULT_PACKAGES) $(LONG_OTHER_PACKAGES)
+	VOLEASE_TEST_BUILD_ONLY=1 go test -tags long -run '^(TestRemoving|TestEarlierReleasesBuild)' $(LONG_FAULT_PACKAGES) $(LONG_OTHER_PACKAGES) $(LONG_EXCLUSIVE_PACKAGES)
 	for module in $(NESTED_MODULES); do go -C $$module test -run '^$$' ./... || exit 1; done
 
 # Each of these packages puts several CPUs under load, so they run one at a time.
 test-long-faults:
 	$(call run_long_tests,1,$(LONG_FAULT_PACKAGES))
 
-# The agent's restarts need all CPUs. The other packages mostly wait, and the runbooks take as long as the rest together.
+# These packages mostly wait, and the runbooks take as long as the rest together.
 test-long-other:
-	.ci/run-long-tests $(TEST_FLAGS) $(filter %/e2e,$(LONG_OTHER_PACKAGES)); exit_code=$$?; \
-		$(call run_long_tests,$(REAL_TIME_JOB_COUNT),$(filter %/runbooks,$(LONG_OTHER_PACKAGES)) $(filter-out %/e2e %/runbooks,$(LONG_OTHER_PACKAGES))) \
-		-parallel $$(($$(nproc) * 5 / 4)) && exit $$exit_code
+	$(call run_long_tests,$(REAL_TIME_JOB_COUNT),$(filter %/runbooks,$(LONG_OTHER_PACKAGES)) $(filter-out %/runbooks,$(LONG_OTHER_PACKAGES))) \
+		-parallel $$(($$(nproc) * 5 / 4))
+
+# The agent's restarts measure throughput, which load on other virtual CPUs reduces too. So nothing runs beside them.
+test-long-exclusive:
+	$(call run_long_tests,1,$(LONG_EXCLUSIVE_PACKAGES))
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
@@ -93,7 +97,8 @@ test-modules:
 # The real-time stages then find their results in the caches, and get CPUs of their own.
 check:
 	GOGC=300 GOMEMLIMIT=24GiB .ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint; exit_code=$$?; \
-		.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other && exit $$exit_code
+		.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other || exit_code=1; \
+		.ci/run-stages test-long-exclusive && exit $$exit_code
 
 dist:
 	rm -rf dist
