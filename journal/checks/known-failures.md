@@ -23,7 +23,7 @@ reproductions were not repeated for this table. "No promise" means that the [gua
 | `volume list` shows held volumes as `no_majority` in a change. | Fixed by bug 706 (`TestCheckWaitsForMembersThatLackNewMap`). |
 | The C header combines the deadlines of two epochs. | Fixed by bug 715 (`TestHeaderNeverCombinesEpochs`). |
 | Tokens fall after a downgrade to `27295ca`, or after a wall clock has led. | No promise: the changelog and the guarantees state both conditions, and `WithMinToken` needs neither. |
-| Five placements differed after moves, and a releaser won twice. | The first is **untraced and has no test**; bugs 991, 995 and 998 have the same symptom. The second is open bug 61 (`releaser-wins-after-crash-of-rival.yaml`). |
+| Five placements differed after moves, and a releaser won twice. | The first cannot be traced any more. Bugs 991, 995 and 998 have that symptom, and open bug 998 has a marked test. 399 moves on real processes, with a kill or a pause within 120 ms of the start of each `add-copy` and `remove-copy`, left no differing placement. The second is open bug 61 (`releaser-wins-after-crash-of-rival.yaml`). |
 
 ## Overload
 

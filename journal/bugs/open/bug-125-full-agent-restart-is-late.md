@@ -6,3 +6,30 @@
 - **Fix:** None. We looked for a wait, a timeout or work that grows faster than the lease count, and found none. What remains is to make each operation cheaper, for example by one entry that releases all leases of an agent that shuts down. That was not tried. [Bounded steps](../../decisions/bounded-steps.md) make no operation cheaper: on 4 CPUs of a loaded host, the SIGTERM case took 13.8, 14.8 and 11.7 s before them, and 16.3, 8.6 and 6.2 s afterwards.
 - **Test:** `internal/frontend/agent/e2e`: `TestFullAgentRestarts`. Only its time limit is marked as failing intermittently; a lease that is not granted or that ends still fails it.
 - **Cost:** None.
+
+## An attempt
+
+A developer (a model) profiled the SIGTERM case with `perf`, on 4 CPUs of a host with a load average of about 60. It took 10.4 s: 3.6 s until the old agent's exit, and 6.8 s for the grants.
+The CPU use of the event loop and the acceptors was level throughout the grants, and no lease ended, so this is no collapse. The CPUs were idle for 28% of the time.
+
+| Part | CPU time | Largest share |
+| --- | --- | --- |
+| Five acceptors | 10.7 s | Cache misses in the record table |
+| The agents' event loops, which were busy for 60 to 85% of the time | 6.6 s | `sendmmsg`, 0.9 s |
+| `KeepAlive`; `Acquire`; `Release`; `Close` | 2.8; 1.5; 0.9; 0.8 s | Map accesses and encoding |
+| The agents' garbage collection | 2.3 s | |
+| The sweeps of the claims | 1.6 s | One cache miss per claim |
+| Recording the outcomes | 0.9 s | |
+
+Four prototypes then ran alternately with the unchanged agent. None was adopted: the host's variation exceeds their gains, and none came near 5 s.
+
+| Variant | Seconds from SIGTERM to the last grant |
+| --- | --- |
+| Unchanged | 8.6, 9.3, 8.4 |
+| `Lease.Release` submits no second task after `StartRelease`, which saves 400,000 tasks | 12.2, 8.2, 7.8 |
+| 4,096 concurrent attempts per cell instead of 512 | 10.1, 9.4, 8.1 |
+| One sweep per second instead of up to ten, which would delay timeouts | 17.9, 9.9, 7.4 |
+| `GOGC=400`, which lets the heap grow to five times the live data instead of twice | 14.3, 7.3, 7.3 |
+
+An entry that releases all leases could save at most the 3 s before the exit, because the first acquisition alone took 4.4 to 6.4 s in the unchanged runs.
+CI now [runs the test alone](../../decisions/ci-resources.md).
