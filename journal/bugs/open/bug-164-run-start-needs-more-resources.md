@@ -19,12 +19,23 @@ A trial counts as a denial only with evidence of one; any other failure is an er
 Up to 6 MB of the last figure belong to processes that have exited, which that kernel frees late.
 
 **Still open** below those figures: the command starts through a third Go process, so that a blocked `execve` [cannot block the guard](../fixed/bug-85-run-blocked-execve.md).
-Avoiding it takes a raw `fork` behind the Go runtime, with its own handling of signals, limits and descriptors. The trial usually fails first, with a clear error and
+The trial usually fails first, with a clear error and
 no lease; the OOM killer can also end the wrapper. A filter that kills on `fstatfs` ends a guard that has inherited a regular file, and the error names SIGSYS.
+
+**Rejected prototype.** The guard and the trial guard started their child with a raw `clone`, between the runtime's private fork hooks. The table has the starts that succeeded, of 20, on 3 CPUs.
+
+| `RLIMIT_NPROC` | 14 | 16 | 18 | 20 | 22 | 24 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 0 | 0 | 0 | 4 | 19 | 20 |
+| Raw `clone` | 0 | 0 | 18 | 20 | 20 | 20 |
+| Also one processor for the guard | 0 | 11 | 20 | 20 | 20 | 20 |
+
+The marked test has a limit of 16, so it still fails in about half of the runs. The package's other tests passed, except two that pause the trial command and were skipped.
+Six tasks do not justify 100 lines that run without the Go runtime in the containment. Its first version inherited `PR_SET_DUMPABLE`, and so took ptrace for denied.
 
 **Tests.** `TestTrialRunsWithoutGuard`, `TestLackOfTasksSelectsNoWeakerMechanism`, `TestCommandRunsUnderFilterThatKillsOnOptionalCalls` and
 `TestLackOfSharedMemoryIsReported`. `TestCommandStartsWithTasksForTwoGoProcesses` marks the open part.
 
 **Cost.** A standby runs the trials at its start, and a takeover no longer waits for them. If the host denies a mechanism later, the guard fails and the wrapper exits with 1.
 
-An independent tester (a model) also kept a command at the shared task limit for 3 s. In 5 of 32 runs the Go runtime of the wrapper or the check runner could not create a thread and aborted, and the command was stopped. No fix was attempted.
+An independent tester (a model) also kept a command at the shared task limit for 3 s. In 5 of 32 runs the Go runtime of the wrapper or the check runner could not create a thread and aborted, and the command was stopped. The runtime aborts whenever it cannot create a thread, and no prototype addressed that.

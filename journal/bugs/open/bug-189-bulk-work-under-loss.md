@@ -31,4 +31,12 @@ Only three heartbeats of a server without bulk work raise the base round trip ([
 `TestBulkAcquisitionAfterDelayIncreaseIsTimely` marks it: 10,000 acquisitions take 19.6 s (20.9 s before).
 That is the likely cause of the fourth real run at 45 ms, 30 s after the delay began. The standby had 3,308 of 25,000 leases 28 s after the drain began (7,385 before).
 
-A probe with an emptied window, as in BBR, was not built. It drains only this server's queue, so the servers of a re-election would take their shared queue for the path, and enlarge their windows.
+Two prototypes were rejected. Neither passes the marked test, whose limit is 5 s.
+
+| Rule | The 10,000 acquisitions | Other results |
+| --- | --- | --- |
+| Unchanged | 19.7 s | |
+| Every heartbeat can raise the base | 8.6 s | `TestReelectionBehindOverflowingQueuesKeepsNewLeases` fails with both seeds; one loses 89 healthy leases. |
+| Once a second, a loaded node empties its window and takes the next sample as the base, as in BBR | 24.8 s | The takeover with jitter takes 23 s with one seed, instead of 8 to 10 s, and a claim of that test gets no grant at all. |
+
+A server cannot drain the queue that it shares with the others of a re-election, so a base that rises under load includes that queue.

@@ -13,6 +13,7 @@
 - A partition has the same risk ([Limits](../../../docs/guides/run.md#limits)), but only if the path to the acceptors and that to the storage both fail. Without renewals, a storage stall alone would suffice.
 - The wrapper cannot exempt a process that only reads: `/proc` does not list all its pending requests.
 
+The wrapper observes the same whether or not a write is pending, but may stop renewing in only one of those cases, so no rule is correct in both.
 A fix needs storage that rejects the old holder's writes, which the wrapper cannot verify. The wait is now logged after 1 s, unless the log is on a network or FUSE file system.
 
 **Test.** `TestUnhealthyCommandThatCannotExit`, marked as expected to fail.

@@ -36,4 +36,18 @@ On saturated CPUs, the last holder still wins volumes of a mass takeover. These 
 
 P4 needs the last holder's turn after 3 s. Before then, a stall above 0.6 s makes the standby look silent, or give its attempt up.
 Either puts it behind the last holder. A fix would have to keep its position without letting
-a standby that cannot win starve the others; none has been tried. `TestLastHolderYieldsWhileRestartedMembersStall` marks this.
+a standby that cannot win starve the others. `TestLastHolderYieldsWhileRestartedMembersStall` marks this.
+
+## Rejected prototypes
+
+After a restart wait, a member postponed its promise to the last holder by up to 3 s in more cases:
+
+| It also waits | Seeds of the marked test that pass, of 100 |
+| --- | --- |
+| Beside a waiter whose attempt has failed | 0 |
+| Beside any other waiter, even a silent one | 0 |
+| Always | 100 |
+
+So the deciding member lists no other waiter at that time, just as for a volume without a standby.
+The last rule freezes each such volume for up to 3 s more after an outage of a majority. It fails `TestSoleLastHolderWinsAtEndOfRestartWait` and
+`TestLastHolderDoesNotWaitForStandbyThatFailsInRestartWait`. None of the rules ran on saturated CPUs.

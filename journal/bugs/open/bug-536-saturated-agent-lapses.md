@@ -12,6 +12,14 @@
   | Also with admission after the request was decoded | 4 | 0 | 4 |
   | With admission before it is read | 6 | 0 | 3 |
 
-- **What remains:** The session's deadline still passes in some runs, also with 64 callers of 20,000 lookups each. The HTTP/2 server starts a goroutine per stream before any handler runs, and a collection delayed timers by up to 120 ms. Pacing the reads of a connection was not tried.
+- **What remains:** The session's deadline still passes in some runs, also with 64 callers of 20,000 lookups each. The HTTP/2 server starts a goroutine per stream before any handler runs, and a collection delayed timers by up to 120 ms.
+- **Rejected prototype:** A connection yielded the processor before every eighth read. These runs alternated on 3 cores, with 64 connections, and no lease ended.
+
+  | Load | Runs with a pause: unchanged; paced | Median calls a second |
+  | --- | --- | --- |
+  | 10,000 concurrent lookups | 8 of 8; 1 of 8 | 7,900; 6,800 |
+  | 64 callers of 20,000 lookups | 2 of 3; 3 of 3 | 215; 174 |
+
+  It helps only against small calls, and costs 13 to 19% of the throughput. It might be part of a fix that also bounds the large calls in progress.
 - **Test:** `TestFloodWaitsForAdmissionAndDelaysNoLeaseCall`. `BenchmarkSessionBesideBusyClient` fails if a lease ends, and marks a pause as failing in some runs. It saturates the CPUs, so CI does not run it.
 - **Cost:** One pass through the run queue per call.

@@ -81,4 +81,4 @@ These runs show no regression from `427732d` to `8cf58dc`: `machines/rack-drain`
 A late handover in `rolling-restart` occurs at `427732d` too, and without long waits for the host. The late grants did not recur.
 Three pairs of runs cannot exclude a rare regression, or one that needs a busy host. No test reproduces the failures of `rolling-restart`.
 
-With [paced drains](../../decisions/drain-pacing.md), six runs of `machines/rack-drain` on 11 cores had no late handover, and one of three on 6 cores had 104. A forced drain is not paced.
+With [paced drains](../../decisions/drain-pacing.md), six runs of `machines/rack-drain` on 11 cores had no late handover, and one of three on 6 cores had 104. On 6 cores, 9 to 10% of the lookups were unknown. A forced drain is not paced.

@@ -24,3 +24,12 @@ With `--failover --transitions`, seed 9102178 has a third candidate crash during
 
 Dense seeds 800002902, 810002502 and 810012169 report `stops_first` after a stopped clock, which is outside the model. In the first and the last, the resumed holder
 renews its term (R5) after its successor's has ended, and keeps it beyond the time for which the checker exempts the fault.
+
+## Rejected prototypes
+
+| Change | The two marked schedules | Cost |
+| --- | --- | --- |
+| A standby check waits 150 ms instead of 300 ms | 800001054 passes | Four tests of `test/protocol` fail. Under loss, 90 of 30,000 checks miss a live standby, where 1 may. |
+| A releaser yields for 2 s instead of 900 ms | Both still fail | Not measured |
+
+The untraced seeds have had no attempt.

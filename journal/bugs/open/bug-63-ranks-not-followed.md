@@ -18,8 +18,21 @@
 
 ## Still open: a mass change under heavy loss
 
-`TestRanksAreFollowedInMassChangeUnderHeavyLoss` marks it. With 10% loss, 419 of 27,000 such contests had the wrong winner, in 10 of 90 runs. A node repeats
+`TestRanksAreFollowedInMassChangeUnderHeavyLoss` marks it. With 10% loss, 419 of 27,000 such contests had the wrong winner at first, in 10 of 90 runs; the table below has the current rate. A node repeats
 nothing early in a mass change (N6), so two losses in a row outlast the first waiter's turn. A member cannot tell that from a crash, after which P5 needs the second waiter in time.
 
 Saturated CPUs have the same result without loss, as an independent tester (a model) noticed. In six releases of 30,000 volumes per build, three clusters shared four CPUs,
 and the two standbys reached different majorities. The worse rank won 0 to 2,977 volumes at `427732d`, 0 to 2,100 at `d7d6667` and 0 to 5,581 at `2c2601e`.
+
+## Rejected prototypes
+
+These are 300 simulated mass changes of the marked test, with 300 contests each.
+
+| Rule | Runs with a wrong winner | Wrong winners |
+| --- | --- | --- |
+| Unchanged | 16 | 242 |
+| Each later waiter's turn begins 400 ms later | 16 | 274 |
+| A node repeats every datagram early, also in a mass change | 1 | 34 |
+
+The last rule passes the marked test, but its repeats fill narrow links. `overload-handovers` lost 78 healthy leases, both seeds of
+`TestLookupsLeaveRoomForLeasesOfMajorityOnNarrowLinks` had late handovers, and 12 volumes never recovered in `TestReelectionBehindOverflowingQueuesKeepsNewLeases`.

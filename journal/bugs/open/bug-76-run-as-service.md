@@ -11,6 +11,17 @@
 **Still open** for a SIGTERM without SIGCONT. Linux does not show whether an untraced process has handled a signal, and `kill $(pidof volease)` reaches wrapper and guard but not the command.
 The guard therefore holds the forwarded one back for half of the stop timeout, and a command that needs longer gets two. So does one whose guard is signalled over 50 ms after the wrapper.
 
+**Rejected prototypes.** Each passes the marked test. The table has the SIGTERMs that the command received, in each of 10 runs; 1 is correct.
+
+| Guard | Broadcast includes the command: handler; `sigwait` | Broadcast omits the command |
+| --- | --- | --- |
+| Unchanged | 2; 2 | 1 |
+| Forwards nothing after a broadcast | 1; 1 | **0**, so SIGKILL ends the command |
+| Traces every command, and forwards unless it has seen the delivery | 1; **2** | 1 |
+
+A tracer sees no signal that a command takes with `sigwait`, and it excludes debuggers. For such a command the guard observes the same in both columns,
+but must forward in only one, so no rule is correct in both.
+
 **Tests.** `TestRunSupervision`, "orphans of PID 1", `TestGuardForwardsNoTerminationAfterBroadcastOfSystemd` and `TestBroadcastTerminationIsNotRepeatedAtOnce`. `TestSlowCommandReceivesOneBroadcastTermination` marks the open part.
 
 **Cost.** SIGTERM reaches the command 50 ms later. It serves meanwhile. SIGTERM and SIGCONT to only wrapper and guard end the command with SIGKILL at the stop timeout.
