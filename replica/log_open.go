@@ -89,10 +89,7 @@ func loadLogFile(file diskFile) (*logFile, logValues, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; if the disk cannot be repaired, delete the file and empty the directories of its copies, which their primaries then rebuild", err)
 	}
-	replacement, err := atomicfile.PrepareReplacement(file.Name(), 0o600, func(writer io.Writer) error { return writeNewLog(writer, values) })
-	if err == nil {
-		err = replacement.Commit()
-	}
+	err = atomicfile.WriteState(file.Name(), 0o600, func(writer io.Writer) error { return writeNewLog(writer, values) })
 	return nil, nil, cmp.Or(err, errLogReplaced)
 }
 

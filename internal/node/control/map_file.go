@@ -78,7 +78,7 @@ func (c Client) ReplaceForkedMapFile(path string, signed SignedMap) error {
 		if err != nil {
 			return false, err
 		}
-		return true, atomicfile.Write(path+ForkedMapSuffix, document, 0o644)
+		return true, atomicfile.WriteOwned(path+ForkedMapSuffix, document, 0o644)
 	})
 }
 

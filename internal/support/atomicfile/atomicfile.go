@@ -15,9 +15,15 @@ import (
 
 // Write durably replaces the file at path with data. A new file gets the permissions mode.
 // An existing file keeps its permissions, owner and extended attributes, so that a service can still read a
-// file that root has replaced. A symbolic link is followed.
+// file that root has replaced. If the owner or the ACL cannot be kept, path stays unchanged. A symbolic link is followed.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) })
+}
+
+// WriteState is Write for a daemon's state, with the content that writeContent produces. If the ACL cannot be kept,
+// the file gets mode, which should admit only its owner.
+func WriteState(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
+	return replaceFile(path, writeContent, func(file *os.File) error { return useModeWithoutACL(file, mode, copyAttributes(file, path, mode)) })
 }
 
 // Replacement is the synced content that Commit gives to a file.

@@ -1,8 +1,6 @@
 package atomicfile
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +17,8 @@ const (
 	// maxAttributeSize is the limit of Linux for one value, and for the list of names.
 	maxAttributeSize = 1 << 16
 )
+
+var errACLNotCopied = errors.New("cannot copy the ACL")
 
 // contentAttributes are valid only for the content or the inode for which they were set.
 var contentAttributes = []string{"security.capability", "security.evm", "security.ima"}
@@ -47,30 +47,36 @@ func copyExistingAttributes(file *os.File, replacedPath string, replaced fs.File
 		return err
 	}
 	// The ACL precedes the mode, whose group bits are the ACL's mask and would otherwise apply to the owning group.
-	acl := readAttribute(func(buffer []byte) (int, error) { return unix.Getxattr(replacedPath, aclAttribute, buffer) })
-	aclErr, mode := setACL(file, acl), replaced.Mode().Perm()
-	if aclErr != nil && readACL(file) == nil {
-		mode &^= findDeniedGroupBits(acl)
-	}
-	if err := file.Chmod(mode); err != nil {
+	if err := copyACL(file, replacedPath, replaced); err != nil {
 		return err
 	}
-	// A user namespace gets EINVAL for an ACL with unmapped IDs. The file then keeps the one that it has inherited.
-	if aclErr != nil && !errors.Is(aclErr, unix.EINVAL) && !bytes.Equal(readACL(file), acl) {
-		return fmt.Errorf("copy the ACL of %s: %w", replaced.Name(), aclErr)
-	}
-	return nil
+	return file.Chmod(replaced.Mode().Perm())
 }
 
-// findDeniedGroupBits returns the bits of a mode that acl denies the owning group.
-func findDeniedGroupBits(acl []byte) fs.FileMode {
-	const headerSize, entrySize, owningGroupTag = 4, 8, 4
-	for offset := headerSize; offset+entrySize <= len(acl); offset += entrySize {
-		if binary.LittleEndian.Uint16(acl[offset:]) == owningGroupTag {
-			return fs.FileMode(^binary.LittleEndian.Uint16(acl[offset+2:])&0o7) << 3
+// copyACL fails unless file, once it has the mode of replaced, gives every account the same access.
+func copyACL(file *os.File, replacedPath string, replaced fs.FileInfo) error {
+	acl, err := readAttribute(func(buffer []byte) (int, error) { return unix.Getxattr(replacedPath, aclAttribute, buffer) })
+	if err == nil {
+		// An inherited ACL is never compared with acl, because all unmapped IDs read alike.
+		if err = setACL(file, acl); acl == nil && !hasACL(file) {
+			return nil
 		}
 	}
-	return 0
+	// Linux ignores the ACL of a file without group bits.
+	if err == nil || replaced.Mode()&0o070 == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w of %s: %w; run the command outside any user namespace that lacks an account of the ACL, or remove the ACL with setfacl -b",
+		errACLNotCopied, replaced.Name(), err)
+}
+
+// useModeWithoutACL takes the result of copying attributes to a daemon's state, whose writes must not depend on an ACL.
+// If that was not copied, file gets mode, as a new file does.
+func useModeWithoutACL(file *os.File, mode fs.FileMode, copyErr error) error {
+	if errors.Is(copyErr, errACLNotCopied) {
+		return file.Chmod(mode)
+	}
+	return copyErr
 }
 
 func copyOwner(file *os.File, replaced fs.FileInfo) error {
@@ -90,19 +96,20 @@ func copyOwner(file *os.File, replaced fs.FileInfo) error {
 // copyOptionalAttributes copies extended attributes such as the SELinux label. It omits those that this process may not
 // read or set, because a confined process must still be able to replace its files.
 func copyOptionalAttributes(file *os.File, replacedPath string) {
-	names := readAttribute(func(buffer []byte) (int, error) { return unix.Listxattr(replacedPath, buffer) })
+	names, _ := readAttribute(func(buffer []byte) (int, error) { return unix.Listxattr(replacedPath, buffer) })
 	for name := range strings.SplitSeq(string(names), "\x00") {
 		if name == "" || name == aclAttribute || slices.Contains(contentAttributes, name) {
 			continue
 		}
-		if value := readAttribute(func(buffer []byte) (int, error) { return unix.Getxattr(replacedPath, name, buffer) }); value != nil {
+		if value, _ := readAttribute(func(buffer []byte) (int, error) { return unix.Getxattr(replacedPath, name, buffer) }); value != nil {
 			_ = retryInterrupted(func() error { return unix.Fsetxattr(int(file.Fd()), name, value, 0) })
 		}
 	}
 }
 
-func readACL(file *os.File) []byte {
-	return readAttribute(func(buffer []byte) (int, error) { return unix.Fgetxattr(int(file.Fd()), aclAttribute, buffer) })
+func hasACL(file *os.File) bool {
+	acl, err := readAttribute(func(buffer []byte) (int, error) { return unix.Fgetxattr(int(file.Fd()), aclAttribute, buffer) })
+	return acl != nil || err != nil
 }
 
 // setACL removes the ACL that file has inherited from its directory if acl is nil.
@@ -115,19 +122,21 @@ func setACL(file *os.File, acl []byte) error {
 	})
 }
 
-// readAttribute returns the result of read, a variant of getxattr or listxattr, or nil if that fails.
-func readAttribute(read func(buffer []byte) (int, error)) []byte {
+// readAttribute returns the result of read, a variant of getxattr or listxattr, or nil if there is no such attribute.
+func readAttribute(read func(buffer []byte) (int, error)) ([]byte, error) {
 	for capacity := 256; ; capacity *= 2 {
 		buffer, size := make([]byte, capacity), 0
 		err := retryInterrupted(func() (err error) {
 			size, err = read(buffer)
 			return err
 		})
-		if err == nil {
-			return buffer[:size]
-		}
-		if !errors.Is(err, unix.ERANGE) || capacity >= maxAttributeSize {
-			return nil
+		switch {
+		case err == nil:
+			return buffer[:size], nil
+		case errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported):
+			return nil, nil
+		case !errors.Is(err, unix.ERANGE) || capacity >= maxAttributeSize:
+			return nil, err
 		}
 	}
 }

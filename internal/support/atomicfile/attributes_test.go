@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -16,7 +18,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-const aclAttribute = "system.posix_acl_access"
+const (
+	aclAttribute = "system.posix_acl_access"
+	pathVariable = "VOLEASE_TEST_REPLACED_PATH"
+)
 
 // encodeReaderACL returns the ACL of a file with the mode 0600 after "setfacl -m u:UID:r".
 func encodeReaderACL(uid int) []byte {
@@ -37,6 +42,14 @@ func setAttribute(t *testing.T, path, name string, value []byte) {
 	}
 }
 
+func writeInParent(path string, data []byte, mode os.FileMode) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(atomicfile.WriteInDirectory(directory, filepath.Base(path), data, mode), directory.Close())
+}
+
 // Bug 1131.
 func TestReplacementHasExtendedAttributesOfReplacedFile(t *testing.T) {
 	for name, replaceFile := range map[string]func(path string) error{
@@ -44,13 +57,10 @@ func TestReplacementHasExtendedAttributesOfReplacedFile(t *testing.T) {
 		"WriteSharedIf": func(path string) error {
 			return atomicfile.WriteSharedIf(path, nil, 0o644, func() (bool, error) { return true, nil })
 		},
-		"WriteInDirectory": func(path string) error {
-			directory, err := os.Open(filepath.Dir(path))
-			if err != nil {
-				return err
-			}
-			return errors.Join(atomicfile.WriteInDirectory(directory, filepath.Base(path), nil, 0o644), directory.Close())
+		"WriteState": func(path string) error {
+			return atomicfile.WriteState(path, 0o644, func(io.Writer) error { return nil })
 		},
+		"WriteInDirectory": func(path string) error { return writeInParent(path, nil, 0o644) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "file")
@@ -79,39 +89,107 @@ func TestReplacementHasExtendedAttributesOfReplacedFile(t *testing.T) {
 	}
 }
 
-// Bug 1131.
-func TestUserNamespaceReplacesFileWithUnmappedIDInACL(t *testing.T) {
-	const pathVariable = "VOLEASE_TEST_REPLACED_PATH"
-	if path := os.Getenv(pathVariable); path != "" {
-		if err := atomicfile.Write(path, []byte("new"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return
-	}
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	setAttribute(t, path, aclAttribute, encodeReaderACL(os.Getuid()+1))
-	var output bytes.Buffer
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env, command.Stdout = append(os.Environ(), pathVariable+"="+path), &output
+// writeInUserNamespace has a child process, which maps only this account, run the test t with path in pathVariable.
+func writeInUserNamespace(t *testing.T, path string) (output string, err error) {
+	var buffer bytes.Buffer
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env, command.Stdout = append(os.Environ(), pathVariable+"="+path), &buffer
 	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER,
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 	}
 	if err := command.Start(); err != nil {
 		t.Skipf("this host allows no user namespace: %v", err)
 	}
-	if err := command.Wait(); err != nil {
-		t.Fatalf("%v: %s", err, &output)
+	if err = command.Wait(); strings.Contains(buffer.String(), "--- SKIP") {
+		t.Skip(buffer.String())
 	}
-	if content, err := os.ReadFile(path); string(content) != "new" {
-		t.Errorf("ReadFile() = %q, %v, expected the new content", content, err)
+	return buffer.String(), err
+}
+
+// mountRAMFS covers directory with a file system that has no extended attributes, in the child of writeInUserNamespace.
+func mountRAMFS(t *testing.T, directory string) {
+	if err := unix.Mount("ramfs", directory, "ramfs", 0, ""); err != nil {
+		t.Skipf("this host allows no mount in a user namespace: %v", err)
 	}
-	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
-		t.Errorf("Stat() = %+v, %v, expected the mode 0600 without the ACL's mask", info, err)
+}
+
+func TestReplacementNeedsNoSupportForACLs(t *testing.T) {
+	directory := os.Getenv(pathVariable)
+	if directory == "" {
+		if output, err := writeInUserNamespace(t, t.TempDir()); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
 	}
-	_, err := unix.Getxattr(path, aclAttribute, nil)
-	testenv.ExpectFailure(t, 1131, err)
+	mountRAMFS(t, directory)
+	for range 2 {
+		if err := atomicfile.Write(filepath.Join(directory, "file"), nil, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Bug 1131.
+func TestReplacementWithUnmappedIDInACLNeverWidensAccess(t *testing.T) {
+	content := []byte("new")
+	write := func(path string) error { return atomicfile.Write(path, content, 0o600) }
+	writeByDescriptor := func(path string) error { return writeInParent(path, content, 0o600) }
+	writeState := func(path string) error {
+		return atomicfile.WriteState(path, 0o600, func(writer io.Writer) error {
+			_, err := writer.Write(content)
+			return err
+		})
+	}
+	for name, test := range map[string]struct {
+		replaceFile                           func(path string) error
+		mode, expectedMode                    os.FileMode
+		inheritsNoACL, isUnchanged, lacksProc bool
+	}{
+		"Write":             {replaceFile: write, mode: 0o640, expectedMode: 0o640, isUnchanged: true},
+		"WithoutDefaultACL": {replaceFile: write, mode: 0o640, expectedMode: 0o640, isUnchanged: true, inheritsNoACL: true},
+		"EmptyMask":         {replaceFile: write, mode: 0o604, expectedMode: 0o604},
+		"State":             {replaceFile: writeState, mode: 0o644, expectedMode: 0o600},
+		"InDirectory":       {replaceFile: writeByDescriptor, mode: 0o644, expectedMode: 0o600},
+		"UnreadableACL":     {replaceFile: writeByDescriptor, mode: 0o640, expectedMode: 0o600, lacksProc: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if path := os.Getenv(pathVariable); path != "" {
+				if test.lacksProc {
+					mountRAMFS(t, "/proc")
+				}
+				if err := test.replaceFile(path); err != nil {
+					t.Fatal(err)
+				}
+				return
+			}
+			path := filepath.Join(t.TempDir(), "file")
+			if err := os.WriteFile(path, nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			setAttribute(t, path, aclAttribute, encodeReaderACL(os.Getuid()+1))
+			if err := os.Chmod(path, test.mode); err != nil {
+				t.Fatal(err)
+			}
+			if !test.inheritsNoACL {
+				setAttribute(t, filepath.Dir(path), "system.posix_acl_default", encodeReaderACL(os.Getuid()+2))
+			}
+			if output, err := writeInUserNamespace(t, path); (err != nil) != test.isUnchanged || err != nil && !strings.Contains(output, "cannot copy the ACL of file") {
+				t.Errorf("the replacement returned %v and printed %q, expected a refusal: %t", err, output, test.isUnchanged)
+			}
+			if actual, err := os.ReadFile(path); err != nil || (len(actual) == 0) != test.isUnchanged {
+				t.Errorf("ReadFile() = %q, %v, expected the old content: %t", actual, err, test.isUnchanged)
+			}
+			info, err := os.Stat(path)
+			if err != nil || info.Mode() != test.expectedMode {
+				t.Fatalf("Stat() = %+v, %v, expected the mode %v", info, err, test.expectedMode)
+			}
+			if test.expectedMode != test.mode {
+				if info.Mode()&0o040 == 0 {
+					err = errors.New("the account in the ACL can no longer read the file")
+				}
+				testenv.ExpectFailure(t, 1131, err)
+			}
+		})
+	}
 }

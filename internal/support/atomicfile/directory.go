@@ -30,7 +30,7 @@ func OpenInDirectory(directory *os.File, name string, flag int) (*os.File, error
 	return os.NewFile(uintptr(descriptor), path), nil
 }
 
-// WriteInDirectory is Write for the file name in an open directory. It resolves no path, so it replaces a symbolic link.
+// WriteInDirectory is WriteState for the file name in an open directory. It resolves no path, so it replaces a symbolic link.
 func WriteInDirectory(directory *os.File, name string, data []byte, mode fs.FileMode) error {
 	descriptor, temporaryName := int(directory.Fd()), "."+name+"."+rand.Text()
 	file, err := OpenInDirectory(directory, temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
@@ -53,7 +53,7 @@ func copyAttributesInDirectory(file, directory *os.File, replacedName string, mo
 		defer replaced.Close()
 		if info, err := replaced.Stat(); err == nil && info.Mode().IsRegular() {
 			// fgetxattr refuses an O_PATH descriptor.
-			return copyExistingAttributes(file, fmt.Sprintf("/proc/self/fd/%d", replaced.Fd()), info)
+			return useModeWithoutACL(file, mode, copyExistingAttributes(file, fmt.Sprintf("/proc/self/fd/%d", replaced.Fd()), info))
 		}
 	}
 	return file.Chmod(mode)
