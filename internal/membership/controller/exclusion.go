@@ -80,10 +80,13 @@ func setExcluded(isExcluded bool) func(*placement.Map, placement.MemberID) {
 	}
 }
 
+// readmitAcceptors waits for the end of a restart wait, which an acceptor in a crash loop never reaches. A recovery
+// does not, because it ends when no change is possible, and a lost cell takes any responsive acceptor.
 func (s *step) readmitAcceptors() (*change, error) {
+	isRecovery := s.readmitsAtOnce && slices.ContainsFunc(s.m.Cells, func(cell placement.Cell) bool { return s.isCellLost(&cell) })
 	returned := s.selectAcceptors(func(member placement.MemberID) bool {
-		isStable := s.hasStableLiveness(member, true) && !s.Reports[member].IsInRestartWait
-		return s.isExcluded(member) && (isStable || s.readmitsAtOnce && s.isResponsive(member))
+		hasReturned := s.hasStableLiveness(member, true) || s.readmitsAtOnce && s.isResponsive(member)
+		return s.isExcluded(member) && hasReturned && (isRecovery || !s.Reports[member].IsInRestartWait)
 	})
 	return changeAcceptors(ActionReadmit, returned, setExcluded(false)), nil
 }

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
@@ -158,6 +160,91 @@ func TestExcludedAcceptorThatNeverVotesIsNotReadmitted(t *testing.T) {
 		c.world.RunFor(4 * time.Second)
 		if !slices.Equal(second.status.Excluded, []string{looping.Name}) {
 			t.Fatalf("Excluded = %v, expected %s", second.status.Excluded, looping.Name)
+		}
+	}
+}
+
+// excludeMember stops a member of the first cell until a controller has replaced it.
+func (c *cluster) excludeMember() *simAcceptor {
+	excluded, p := c.findAcceptor(c.getHead().Cells[0].Members[0]), c.startProcess(runController)
+	excluded.node.Stop()
+	c.runUntil("it is replaced", func() bool { return !c.getHead().IsCellMember(excluded.ID) })
+	p.kill()
+	return excluded
+}
+
+func TestApplyReadmitsAcceptorOnlyAfterItsRestartWait(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDEFG"))
+	looping := c.excludeMember()
+	apply := c.startProcess(c.applyCell("ABCDEFG"))
+	apply.config.ReadmitsAtOnce = true
+	for range 5 {
+		looping.restartWith(looping.state)
+		c.world.RunFor(4 * time.Second)
+	}
+	if !c.getHead().GetState(looping.ID).IsExcluded {
+		t.Fatalf("%s was readmitted during its crash loop", looping.Name)
+	}
+	if c.world.RunFor(replaceAfter / 4); c.getHead().GetState(looping.ID).IsExcluded {
+		t.Fatalf("%s was not readmitted after its restart wait", looping.Name)
+	}
+	requireNoError(t, apply.waitForExit())
+}
+
+func TestRecoveryReadmitsAcceptorInRestartWait(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDEFG"))
+	restarted := c.excludeMember()
+	lost := c.getHead().Cells[0].Members[:3]
+	for _, member := range lost {
+		c.findAcceptor(member).node.Stop()
+	}
+	restarted.restartWith(restarted.state)
+	recovery := c.startProcess(func(p *process) error {
+		return cmp.Or(p.DeclareLost(lost), p.stepUntil(func(controller.Status) bool { return true }))
+	})
+	recovery.config.ReadmitsAtOnce = true
+	requireNoError(t, recovery.waitForExit())
+	if c.getHead().GetState(restarted.ID).IsExcluded {
+		t.Fatalf("%s is still excluded", restarted.Name)
+	}
+}
+
+// probedEnvironment calls onProbe before the controller asks which of the failed acceptors run.
+type probedEnvironment struct {
+	*process
+	onProbe func()
+}
+
+func (e probedEnvironment) Observe(m *placement.Map) (controller.Observation, error) {
+	observation, err := e.process.Observe(m)
+	listRunning := observation.ListRunning
+	observation.ListRunning = func(acceptors []placement.Acceptor) ([]placement.MemberID, error) {
+		e.onProbe()
+		return listRunning(acceptors)
+	}
+	return observation, err
+}
+
+// An acceptor answers the probe before its exclusion, and fails 8 s later. Its count continues only if it had just restarted.
+func TestAnsweredProbeResetsCountUnlessAcceptorHasRestarted(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		c := newCluster(t, 0, makeCell("ABCDEFG"))
+		failing, isProbed, p := c.acceptors[0], false, c.startProcess(runController)
+		c.isBlocked = func(from, to netip.AddrPort) bool {
+			return from == adminAddress && to == failing.Address && (!isProbed || !hasRestarted)
+		}
+		p.config.Environment = probedEnvironment{p, func() {
+			if hasRestarted && !isProbed {
+				failing.restartWith(failing.state)
+			}
+			isProbed = true
+		}}
+		c.runUntil("it is probed", func() bool { return isProbed })
+		c.world.RunFor(8 * time.Second)
+		failing.node.Stop()
+		c.world.RunFor(replaceAfter / 2)
+		if isExcluded := c.getHead().GetState(failing.ID).IsExcluded; isExcluded != hasRestarted {
+			t.Errorf("IsExcluded = %t with hasRestarted = %t, expected them to be equal", isExcluded, hasRestarted)
 		}
 	}
 }
