@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Bug 1132.
@@ -22,6 +24,32 @@ func TestSlowInventoryCheckStatesItsDuration(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The checks take as long as with 2 million volumes, and the holder stops just after the first one has begun.
+func TestLargeInventoryDoesNotDelayFrozenCount(t *testing.T) {
+	const checkDuration, maxDelay = 6 * time.Second, control.MinFrozenDuration + 6*time.Second
+	var delay time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		var findings []inventory.Finding
+		stopTime := time.Now()
+		repeatInventoryCheck(ctx, slog.New(slog.DiscardHandler), func(history *inventory.FindingHistory) error {
+			frozenCount := history.CountFrozen(time.Now(), findings)
+			time.Sleep(checkDuration)
+			if findings = []inventory.Finding{{}}; frozenCount > 0 {
+				cancel()
+			}
+			return nil
+		})
+		delay = time.Since(stopTime)
+	})
+	var err error
+	if delay > maxDelay {
+		err = fmt.Errorf("the volume counted as frozen after %v, expected at most %v", delay, maxDelay)
+	}
+	testenv.ExpectFailure(t, 1133, err)
 }
 
 // Bug 1133.

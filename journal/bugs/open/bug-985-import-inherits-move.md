@@ -9,5 +9,7 @@
     [mark](../fixed/bug-983-deletion-mark-survives-move.md) that a drain relies on.
   - The import avoids a forwarded ID, or moves it back. The map does not tell a deleted volume from a live one, so rebuilding a lost inventory from
     the original list would give live volumes second IDs, or undo their moves.
-- **What a fix needs:** A durable record of the deletion, which means a new format of the map or of the inventory.
+- **Prototype:** The import derived another ID whenever the first was forwarded. On real processes, the tester's volume then survived the failure of B. But after
+  3 of 10 live volumes had moved, rebuilding the inventory gave all 3 a second ID, against none without the prototype. Two IDs are two leases, so it was discarded.
+- **What a fix needs:** A record of the deletion in the map, which means a new format. One in the inventory would be lost with it.
 - **Test:** `TestNewVolumeWithIDOfDeletedOneIsInItsHomeCell` marks it.
