@@ -29,10 +29,8 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	if err := t.raiseCounter(begun); err != nil {
 		return err
 	}
-	if !c.counter.isComplete.Load() { // A complete counter has synced each write of this copy.
-		if err := t.writeDisk(func() error { return c.counter.syncBegun(begun) }); err != nil {
-			return err
-		}
+	if err := t.writeDisk(func() error { return c.syncCounterBeforeState(begun) }); err != nil {
+		return err
 	}
 
 	stored, err := t.updateState(func(s *state) {

@@ -229,7 +229,8 @@ func (c *Copy) Close() error {
 // state, so that the directory counts as empty. The caller removes the directory.
 func (c *Copy) Delete() error {
 	c.refuseCalls()
-	err := errors.Join(unix.Unlinkat(int(c.directory.Fd()), stateFileName, 0), c.directory.Sync())
+	unlinkState := func(descriptor int) error { return unix.Unlinkat(descriptor, stateFileName, 0) }
+	err := errors.Join(atomicfile.CallWithDescriptor(c.directory.File, unlinkState), c.directory.Sync())
 	if err == nil && c.host.log != nil {
 		err = c.host.log.writeKeys(nil, commitAtOnce, formatStateKey(c.id), formatTokenKey(c.id))
 	}

@@ -222,11 +222,12 @@ func (f *counterFile) syncBegun(begun position) error {
 	if !f.syncedBegun.isBefore(begun) {
 		return nil
 	}
-	f.isComplete.Store(true)
+	wasComplete := f.isComplete.Swap(true)
 	value := *f.value.Load()
 	// The third block keeps an outdated first block from passing for a rollback. A full file system may refuse it.
 	_ = f.writeRecord(begunCounterOffset, value)
 	if err := errors.Join(f.raiseTo(writeCounter{}), f.blocks.syncData()); err != nil { // A failed sync leaves the page clean.
+		f.isComplete.Store(wasComplete)
 		return err
 	}
 	f.syncedBegun = value.Begun

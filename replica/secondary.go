@@ -123,11 +123,8 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		if u.Begun.Token == session.Token { // A position of an earlier term is from the primary's counter, which may be incomplete.
 			begun = u.Begun
 		}
-		// storeLogRecord syncs the counter before the state, and the timeout of an update allows for only one such sync.
-		if c.host.log == nil || !c.counter.isComplete.Load() {
-			if err := c.counter.syncBegun(begun); err != nil {
-				return err
-			}
+		if err := c.syncCounterBeforeState(begun); err != nil {
+			return err
 		}
 		err := c.state.change(func(s *state) {
 			if r := u.Resynchronization; r != nil {
@@ -149,6 +146,14 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		}
 		return c.counter.syncBegun(begun)
 	})
+}
+
+// syncCounterBeforeState makes the counter complete and durable up to begun by the time of the next stored state.
+func (c *Copy) syncCounterBeforeState(begun position) error {
+	if c.host.log != nil && c.counter.isComplete.Load() {
+		return nil // storeLogRecord syncs the counter, and the timeout of an update allows for only one such sync.
+	}
+	return c.counter.syncBegun(begun)
 }
 
 func (c *Copy) updateCounter(u update) error {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -104,13 +105,34 @@ func TestPositionOfEarlierTermCompletesNoCounter(t *testing.T) {
 	requireEqual(t, "the last write of the earlier term", c.counter.getLastWriteOfTerm(low.Token), position{})
 }
 
-// Bug 1025.
+// Bugs 1025 and 1200. A process that crashes during its first sync leaves a complete counter in the page cache only.
 func TestAdvanceCompletesCounterOfPrimary(t *testing.T) {
-	a, _ := createPair(t, modeFiles)
-	cutPower := a.trackCounterSyncs()
-	term := a.waitForCompleteTerm()
-	requireError(t, term.advanceUnless(t.Context(), func() bool { return false }), nil)
-	cutPower()
-	token := term.lease.Token()
-	requireEqual(t, "the last write of the term", a.openCopy().counter.getLastWriteOfTerm(token), position{Token: token})
+	t.Parallel()
+	for _, isCached := range []bool{false, true} {
+		t.Run(fmt.Sprintf("complete in the page cache %t", isCached), func(t *testing.T) {
+			a, _ := createPair(t, modeFiles)
+			cutPower := a.trackCounterSyncs()
+			a.getCopy().counter.isComplete.Store(isCached)
+			term := a.waitForCompleteTerm()
+			requireError(t, term.advanceUnless(t.Context(), func() bool { return false }), nil)
+			cutPower()
+			token := term.lease.Token()
+			requireEqual(t, "the last write of the term", a.openCopy().counter.getLastWriteOfTerm(token), position{Token: token})
+		})
+	}
+}
+
+// unsyncableFile fails each sync.
+type unsyncableFile struct{ blockFile }
+
+func (unsyncableFile) syncData() error { return syscall.EIO }
+
+// Bug 1200. With a state file, a counter that is marked as complete gets no call of syncBegun before the next generation.
+func TestFailedSyncCompletesNoCounter(t *testing.T) {
+	counter, err := openCounterFile(newTestFile(t).directory.File)
+	requireError(t, err, nil)
+	defer counter.file.Close()
+	counter.blocks = unsyncableFile{counter.blocks}
+	requireError(t, counter.syncBegun(position{Token: 1}), syscall.EIO)
+	requireEqual(t, "isComplete", counter.isComplete.Load(), false)
 }

@@ -17,8 +17,8 @@ import (
 func OpenInDirectory(directory *os.File, name string, flag int) (*os.File, error) {
 	path := filepath.Join(directory.Name(), name)
 	var descriptor int
-	err := retryInterrupted(func() (err error) {
-		descriptor, err = unix.Openat(int(directory.Fd()), name, flag|unix.O_CLOEXEC, 0o600)
+	err := CallWithDescriptor(directory, func(directoryDescriptor int) (err error) {
+		descriptor, err = unix.Openat(directoryDescriptor, name, flag|unix.O_CLOEXEC, 0o600)
 		return err
 	})
 	if errors.Is(err, unix.ELOOP) && flag&unix.O_NOFOLLOW != 0 {
