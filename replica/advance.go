@@ -7,6 +7,16 @@ import (
 	"sync"
 )
 
+// advanceUntil takes no lock if isDone is already true.
+func (t *Term) advanceUntil(ctx context.Context, isDone func() bool) error {
+	for !isDone() {
+		if err := t.advanceUnless(ctx, isDone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // advanceUnless lets concurrent callers share one advance.
 func (t *Term) advanceUnless(ctx context.Context, isDone func() bool) error {
 	t.advanceMutex.Lock()

@@ -45,7 +45,7 @@ type writeCounter struct {
 	// Begun is the last write that this copy has begun. A primary raises it before it sends the write. A secondary does so
 	// after the write, so that a snapshot with the counter also has the data.
 	Begun position `json:"begun"`
-	// Acknowledged is the last write that this copy knows to be acknowledged.
+	// Acknowledged is the last write that this copy knows to be on all members. It may be acknowledged.
 	Acknowledged position `json:"acknowledged"`
 	// PrimaryToken is the token of the last term in which this copy has raised Begun as the primary.
 	PrimaryToken uint64 `json:"primary_token"`
@@ -109,8 +109,9 @@ type counterState struct {
 	inherited position
 }
 
-// counterFile is a writeCounter beside the data. Begun is synced before a write is answered. A power loss can lower the other
-// fields, and a damaged block all of them. The copy then waits for a resynchronization by the witness, which is safe.
+// counterFile is a writeCounter beside the data. Begun is synced before a write is answered, and Acknowledged before it is
+// acknowledged. A power loss can lower the other fields, and a damaged block all of them. The copy then waits for a
+// resynchronization by the witness, which is safe.
 //
 // After a crash at any point, getLastWriteOfTerm must return the copy's last write in the term of its stored generation.
 // A power loss stores any subset of the unsynced blocks, so each block with Begun in a later term also has that write.
@@ -211,7 +212,16 @@ func (f *counterFile) raiseTo(floor writeCounter) error { return f.raiseInTerm(f
 func (f *counterFile) raiseInTerm(floor writeCounter, inherited position) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.storeFloor(floor, inherited, syncLater)
+	value := *f.value.Load()
+	if value.Begun.Token < floor.Begun.Token {
+		value.inherited = inherited
+	}
+	value.raiseTo(floor)
+	if err := f.writeRecord(latestCounterOffset, value); err != nil {
+		return err
+	}
+	f.value.Store(&value)
+	return nil
 }
 
 // syncBegun returns once Begun is durable up to begun, which it has reached. No answered write may be later than Begun.
@@ -251,39 +261,11 @@ func (f *counterFile) getLastWriteOfTerm(token uint64) position {
 	}
 }
 
-// recordAcknowledgment syncs the first acknowledgment of each term, so that Term.hasDiverged sees it after a power loss.
-func (f *counterFile) recordAcknowledgment(acknowledged position) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	mode := syncLater
-	if f.getValue().Acknowledged.Token < acknowledged.Token {
-		mode = syncNow
-	}
-	return f.storeFloor(writeCounter{Acknowledged: acknowledged}, position{}, mode)
-}
-
-// raiseDurably is raiseTo with a sync.
-func (f *counterFile) raiseDurably(floor writeCounter) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.storeFloor(floor, position{}, syncNow)
-}
-
-// storeFloor is raiseInTerm for a caller that holds mutex.
-func (f *counterFile) storeFloor(floor writeCounter, inherited position, mode syncMode) error {
-	value := *f.value.Load()
-	if value.Begun.Token < floor.Begun.Token {
-		value.inherited = inherited
-	}
-	value.raiseTo(floor)
-	err := f.writeRecord(latestCounterOffset, value)
-	if err == nil && mode == syncNow {
-		err = f.blocks.syncData()
-	}
-	if err == nil {
-		f.value.Store(&value)
-	}
-	return err
+// syncAcknowledged raises Acknowledged durably.
+func (f *counterFile) syncAcknowledged(acknowledged position) error {
+	f.syncMutex.Lock() // Only one of two concurrent syncs would report a failure.
+	defer f.syncMutex.Unlock()
+	return errors.Join(f.raiseTo(writeCounter{Acknowledged: acknowledged}), f.blocks.syncData())
 }
 
 // syncFloor makes the current value durable in the second block, unless it has the floor of the last call. Calls must not overlap.

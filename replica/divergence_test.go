@@ -2,13 +2,11 @@ package replica
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // continueWithoutWitness lets b write alone, and returns when b has refused or resynchronized the stopped copy a.
@@ -46,28 +44,89 @@ func TestReturningCopyKeepsWritesAfterRollbackWithinTerm(t *testing.T) {
 	}
 }
 
-// Bug 1023. The secondary cannot tell the only lost write from an interrupted one.
-func TestReturningSecondaryKeepsLastWriteAfterRollbackWithinTerm(t *testing.T) {
-	a, b := createPair(t, modeFiles)
-	term := a.waitForCompleteTerm()
-	term.requireWrite(0, 1)
-	restore := a.takeSnapshot()
-	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
-		if r.Method == methodUpdate && r.Update.Acknowledged.Sequence > 1 {
-			return errUnreachable
-		}
-		return handle()
-	})
-	term.requireWrite(0, 2)
-	b.crashProcess()
-	restore()
-	b.interceptCalls(nil)
-	continueWithoutWitness(b, a)
-	var failure error
-	if b.blocks[0].Load() != 2 {
-		failure = errors.New("the only copy with the acknowledged write was overwritten")
+// Bug 1023. The returning copy loses power just after the acknowledgment of the only write that the snapshot lacks.
+func TestReturningCopyKeepsLastWriteAfterRollbackWithinTerm(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := createPair(t, modeFiles)
+			returning, restored := a.servers[index], a.servers[1-index]
+			cutPower := returning.trackCounterSyncs()
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := restored.takeSnapshot()
+			term.requireWrite(0, 2)
+			cutPower()
+			restore()
+			continueWithoutWitness(returning, restored)
+			requireEqual(t, "block 0 of the returning copy", returning.blocks[0].Load(), 2)
+		})
 	}
-	testenv.ExpectFailure(t, 1023, failure)
+}
+
+// Bug 1023. The secondary has the write and does not learn its outcome, so only the generation can reveal the rollback.
+func TestMemberWithoutAcknowledgmentBecomesStale(t *testing.T) {
+	t.Parallel()
+	for _, hasSessionEnded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("session ended %t", hasSessionEnded), func(t *testing.T) {
+			a, b := createPair(t, modeFiles)
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore, m := a.takeSnapshot(), term.listCurrentMirrors([]string{b.name})[0]
+			b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+				if r.Method != methodWrite {
+					return errUnreachable
+				}
+				return handle()
+			})
+			requireError(t, term.Write(t.Context(), term.session, getBlockExtent(0), a.buildWrite(0, 2), func(ctx context.Context, session Session) error {
+				if hasSessionEnded {
+					defer m.fail(errUnreachable)
+				}
+				return term.buildPeerWrite(0, 2)(ctx, session)
+			}), nil)
+			b.crashProcess()
+			restore()
+			a.requireStale()
+		})
+	}
+}
+
+// Bug 1023. A power loss during the second round trip leaves the acknowledgment on any subset of the copies.
+func TestPowerLossDuringAcknowledgmentNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for storedIndex := range 2 {
+		for firstIndex := range 2 {
+			t.Run(fmt.Sprintf("stored on copy %d, copy %d returns first", storedIndex, firstIndex), func(t *testing.T) {
+				a, _ := createPair(t, modeFiles)
+				stored, other := a.servers[storedIndex], a.servers[1-storedIndex]
+				cutPower := other.trackCounterSyncs()
+				counter := other.getCopy().counter
+				counter.blocks = &acknowledgmentDroppingFile{counter.blocks, counter}
+				term := a.waitForCompleteTerm()
+				term.requireWrite(0, 1)
+				term.requireWrite(0, 2)
+				cutPower()
+				stored.crashProcess()
+				first, second := a.servers[firstIndex], a.servers[1-firstIndex]
+				requireEqual(t, "the state of the second copy", continueWithoutWitness(second, first), PeerCurrent)
+				requireEqual(t, "block 0 of the second copy", second.blocks[0].Load(), 2)
+			})
+		}
+	}
+}
+
+// acknowledgmentDroppingFile omits each sync from the acknowledgment of the second write on.
+type acknowledgmentDroppingFile struct {
+	blockFile
+	counter *counterFile
+}
+
+func (f *acknowledgmentDroppingFile) syncData() error {
+	if f.counter.getValue().Acknowledged.Sequence >= 2 {
+		return nil
+	}
+	return f.blockFile.syncData()
 }
 
 // Bug 902. No acknowledged write is lost, so the copy must need no operator.

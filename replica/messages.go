@@ -56,19 +56,19 @@ type report struct {
 type update struct {
 	// Begun raises the write counter of a copy that has received writes by a resynchronization.
 	Begun position `json:"begun,omitzero"`
-	// Acknowledged tells the copy the outcome of the last write, which no later write carries.
+	// Acknowledged tells the copy the outcome of the last write.
 	Acknowledged      position           `json:"acknowledged,omitzero"`
 	Set               *replicaSet        `json:"set,omitzero"`
 	Checkpoint        *checkpoint        `json:"checkpoint,omitzero"`
 	Resynchronization *resynchronization `json:"resynchronization,omitzero"`
 	// Inherited is the primary's Term.inheritedWrite.
 	Inherited position `json:"inherited,omitzero"`
-	// IsFirstAcknowledgment makes the copy sync Acknowledged.
-	IsFirstAcknowledgment bool `json:"is_first_acknowledgment,omitzero"`
+	// IsAcknowledgment makes the copy sync Acknowledged, which is then the only other field.
+	IsAcknowledgment bool `json:"is_acknowledgment,omitzero"`
 }
 
 func (u update) isSessionTest() bool {
-	return u.Set == nil && u.Checkpoint == nil && u.Resynchronization == nil && !u.IsFirstAcknowledgment
+	return u.Set == nil && u.Checkpoint == nil && u.Resynchronization == nil && !u.IsAcknowledgment
 }
 
 // resynchronization announces that the primary will overwrite Regions.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -79,11 +80,18 @@ func (m *mirror) sendWrite(w mirroredWrite, isWritingLocally func() bool, writeP
 	})
 }
 
-func (m *mirror) sendUpdate(u update) error {
-	return m.callForState(func(ctx context.Context) error {
+// sendAcknowledgment has the timeout of sendWrite, because it takes one sync.
+func (m *mirror) sendAcknowledgment(acknowledged position, isWritingLocally func() bool) error {
+	return m.call(m.owner.host.config.PeerTimeout, 0, isWritingLocally, m.buildUpdateCall(update{Acknowledged: acknowledged, IsAcknowledgment: true}))
+}
+
+func (m *mirror) sendUpdate(u update) error { return m.callForState(m.buildUpdateCall(u)) }
+
+func (m *mirror) buildUpdateCall(u update) func(context.Context) error {
+	return func(ctx context.Context) error {
 		_, err := m.owner.sendRequest(ctx, m.session.Server, request{Method: methodUpdate, Session: m.session, Update: u})
 		return err
-	})
+	}
 }
 
 // callForState allows a peer timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
@@ -175,6 +183,13 @@ func (s *mirrorSet) selectMirrors(isSelected func(*mirror) bool) (selected []*mi
 		}
 	}
 	return selected
+}
+
+// listServedMirrors returns the mirrors with hasServedData, also those whose session has ended.
+func (s *mirrorSet) listServedMirrors() []*mirror {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.attached)), func(m *mirror) bool { return !m.state.hasServedData })
 }
 
 // attachMirror makes every later write go to m, which differs at most in dirtyRegions. No write may be in progress.

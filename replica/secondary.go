@@ -116,6 +116,9 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 
 func (c *Copy) applyUpdate(session Session, u update) error {
 	return c.fence.Admit(session, func() error {
+		if u.IsAcknowledgment {
+			return c.counter.syncAcknowledged(u.Acknowledged)
+		}
 		if err := c.updateCounter(u); err != nil {
 			return err
 		}
@@ -157,14 +160,10 @@ func (c *Copy) syncCounterBeforeState(begun position) error {
 }
 
 func (c *Copy) updateCounter(u update) error {
-	switch counter, floor := c.counter.getValue(), (writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}); {
-	case u.IsFirstAcknowledgment:
-		return c.counter.raiseDurably(floor)
-	case counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged):
-		return c.counter.raiseInTerm(floor, u.Inherited)
-	default:
+	if counter := c.counter.getValue(); !counter.Begun.isBefore(u.Begun) && !counter.Acknowledged.isBefore(u.Acknowledged) {
 		return nil
 	}
+	return c.counter.raiseInTerm(writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}, u.Inherited)
 }
 
 // pruneServers forgets the removed peers once all other members have answered on a peer. A later term would take a removed peer

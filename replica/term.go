@@ -28,8 +28,9 @@ type Term struct {
 	mirrors      *mirrorSet
 	links        linkSet
 	writes       pendingWrites
-	// firstAcknowledgment delays every acknowledgment until announceAcknowledgment has returned.
-	firstAcknowledgment sync.Once
+	// acknowledgmentMutex lets concurrent calls of storeAcknowledgment share a round trip, and guards storedAcknowledgment.
+	acknowledgmentMutex  sync.Mutex
+	storedAcknowledgment position
 	// repairCount rises at the end of each local write of RepairLocal.
 	repairCount atomic.Uint64
 	// diskError is the failure of this copy's disk that ended the term.
@@ -109,18 +110,38 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	if err := t.commitRequest(ctx, extent, t.mirrors.canAcknowledgeWrite); err != nil {
 		return err
 	}
-	if err := t.writeDisk(func() error { return t.owner.counter.recordAcknowledgment(w.Position) }); err != nil {
+	if err := t.storeAcknowledgment(w.Position); err != nil {
 		return err
 	}
-	t.firstAcknowledgment.Do(t.announceAcknowledgment)
+	if err := t.advanceUntil(ctx, t.mirrors.canAcknowledgeWrite); err != nil {
+		return err
+	}
 	return t.waitForValidity(ctx)
 }
 
-// announceAcknowledgment makes the other members store that this term has acknowledged a write, which hasDiverged requires.
-func (t *Term) announceAcknowledgment() {
-	set := t.owner.state.getSnapshot().replicaSet
-	members := t.mirrors.selectMirrors(func(m *mirror) bool { return m.state.hasServedData && m.state.set.hasGenerationOf(set) })
-	t.sendUpdate(members, update{IsFirstAcknowledgment: true}, func(*mirrorState, error) {})
+// storeAcknowledgment makes the members store that all of them have the writes up to committed, so that hasDiverged can
+// tell these from interrupted ones. A member that fails loses hasServedData. The caller holds t.mutex for reading.
+func (t *Term) storeAcknowledgment(committed position) error {
+	counter := t.owner.counter
+	if err := t.writeDisk(func() error { return counter.raiseTo(writeCounter{Acknowledged: committed}) }); err != nil {
+		return err
+	}
+	t.acknowledgmentMutex.Lock()
+	defer t.acknowledgmentMutex.Unlock()
+	if !t.storedAcknowledgment.isBefore(committed) {
+		return nil
+	}
+	acknowledged := counter.getValue().Acknowledged
+	send := func(m *mirror, isWritingLocally func() bool) error {
+		return m.sendAcknowledgment(acknowledged, isWritingLocally)
+	}
+	err := t.writeConcurrently(t.mirrors.listServedMirrors(), send, func() error {
+		return t.writeDisk(func() error { return counter.syncAcknowledged(acknowledged) })
+	})
+	if err == nil {
+		t.storedAcknowledgment = acknowledged
+	}
+	return err
 }
 
 func (t *Term) beginRequest(ctx context.Context, extent Extent) error {
@@ -139,6 +160,14 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 	}
 	version, mirrors := t.mirrors.beginWrite()
 	t.owner.setVersion(version)
+	send := func(m *mirror, isWritingLocally func() bool) error {
+		return m.sendWrite(w, isWritingLocally, writePeer)
+	}
+	return t.writeConcurrently(mirrors, send, func() error { return t.writeData(w, writeLocal) })
+}
+
+// writeConcurrently runs writeLocal, and send for each of mirrors. A mirror whose call fails no longer has the served data.
+func (t *Term) writeConcurrently(mirrors []*mirror, send func(m *mirror, isWritingLocally func() bool) error, writeLocal func() error) error {
 	var peerCalls sync.WaitGroup
 	defer peerCalls.Wait()
 	var isWritingLocally atomic.Bool
@@ -146,12 +175,12 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 	defer isWritingLocally.Store(false)
 	for _, m := range mirrors {
 		peerCalls.Go(func() {
-			if m.sendWrite(w, isWritingLocally.Load, writePeer) != nil {
+			if send(m, isWritingLocally.Load) != nil {
 				t.mirrors.changeMirror(m, func(s *mirrorState) { s.hasServedData = false })
 			}
 		})
 	}
-	return t.writeData(w, writeLocal)
+	return writeLocal()
 }
 
 func (t *Term) raiseCounter(begun position) error {
@@ -163,10 +192,8 @@ func (t *Term) raiseCounter(begun position) error {
 // commitRequest ensures that every later primary has this copy's data of extent. It advances until isCommitted
 // reports that every member of the replica set has it (G1). The caller holds t.mutex for reading.
 func (t *Term) commitRequest(ctx context.Context, extent Extent, isCommitted func() bool) error {
-	for !isCommitted() {
-		if err := t.advanceUnless(ctx, isCommitted); err != nil {
-			return err
-		}
+	if err := t.advanceUntil(ctx, isCommitted); err != nil {
+		return err
 	}
 	t.owner.servedBlocks.addExtent(t.owner.state.getSnapshot().Generation, t.owner.counter.getValue().Acknowledged, extent)
 	return t.waitForValidity(ctx)
