@@ -54,6 +54,21 @@ func TestSecondaryCanBePromotedAfterPowerLossAndWrite(t *testing.T) {
 	b.waitForTerm().requireBlock(0, 2)
 }
 
+// Bug 903. A primary syncs its last acknowledgment, so it does not look like a rollback either.
+func TestIdlePrimaryCanBePromotedAfterPowerLossAndWrite(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	cutPower := a.trackCounterSyncs()
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	term.requireWrite(0, 2)
+	term.sendUpdate(term.listCurrentMirrors([]string{b.name}), update{}, func(*mirrorState, error) {})
+	cutPower()
+	b.waitForTerm().reconnectPeer(a).requireWrite(2, 1)
+	b.crashProcess()
+	requireError(t, a.getCopy().Promote(t.Context()), nil)
+	a.waitForTerm().requireBlock(0, 2)
+}
+
 // Bug 903. The copy's state equals that of a rollback, after which the mirrored write would leave data of no single time.
 func TestCompleteCopyCanBePromotedAfterWriteDuringComparison(t *testing.T) {
 	a, b := createPair(t, modeFiles)
