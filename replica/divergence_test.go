@@ -92,6 +92,21 @@ func TestMemberWithoutAcknowledgmentBecomesStale(t *testing.T) {
 	}
 }
 
+func TestEndOfTermDuringAcknowledgmentKeepsCopiesEqual(t *testing.T) {
+	a, b := createPair(t, modeFiles)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Update.IsAcknowledgment {
+			term.lease.StartRelease()
+			return errUnreachable
+		}
+		return handle()
+	})
+	requireError(t, term.writeBlock(0, 2), ErrNotPrimary)
+	requireEqual(t, "the number of versions with equal data", len(term.listEqualVersions()), 2)
+}
+
 // Bug 1023. A power loss during the second round trip leaves the acknowledgment on any subset of the copies.
 func TestPowerLossDuringAcknowledgmentNeedsNoOperator(t *testing.T) {
 	t.Parallel()

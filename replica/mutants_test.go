@@ -66,6 +66,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a secondary syncs no acknowledgment", "secondary.go", "syncAcknowledged(u.Acknowledged)", "raiseTo(writeCounter{Acknowledged: u.Acknowledged})", "ReturningCopyKeepsLastWrite"},
 		{"a member may miss an acknowledgment", "term.go", "t.advanceUntil(ctx, t.mirrors.canAcknowledgeWrite)", "ctx.Err()", "MemberWithoutAcknowledgment"},
 		{"an ended session needs no acknowledgment", "mirror.go", "return !m.state.hasServedData })", "return !m.state.hasServedData || m.ctx.Err() != nil })", "MemberWithoutAcknowledgment"},
+		{"an ended term needs an acknowledgment", "term.go", "isWritingLocally); t.checkHeld() == nil", "isWritingLocally); true", "EndOfTermDuringAcknowledgment"},
 		{"a secondary forgets the server of a member", "secondary.go", "s.hasExactly(sortMembers(answeredIDs))", "len(answeredIDs) > 0", "SecondaryForgetsRemovedPeer"},
 		{"writes are acknowledged in any order", "term.go", "waitUpTo(ctx, w.Position.Sequence)", "waitUpTo(ctx, 0)", "SnapshotDuringConcurrent"},
 		{"a secondary counts a write after a gap", "pending_writes.go", "if w.Finished == (position{})", "if true", "SnapshotDuringConcurrent"},

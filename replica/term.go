@@ -133,7 +133,10 @@ func (t *Term) storeAcknowledgment(committed position) error {
 	}
 	acknowledged := counter.getValue().Acknowledged
 	send := func(m *mirror, isWritingLocally func() bool) error {
-		return m.sendAcknowledgment(acknowledged, isWritingLocally)
+		if err := m.sendAcknowledgment(acknowledged, isWritingLocally); t.checkHeld() == nil {
+			return err
+		}
+		return nil // An ended term acknowledges nothing, and its successor need not resynchronize m.
 	}
 	err := t.writeConcurrently(t.mirrors.listServedMirrors(), send, func() error {
 		return t.writeDisk(func() error { return counter.syncAcknowledged(acknowledged) })
