@@ -94,6 +94,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Package replica and the NBD example](decisions/replicated-volume.md)
 - [Replica sets and the write-intent bitmap](decisions/replica-sets.md)
 - [The state of copies must survive or reveal damage](decisions/replica-state-file.md)
+- [Every member stores the outcome of a write](decisions/stored-acknowledgments.md)
 - [Copied directories](decisions/copied-directories.md)
 - [The example as a store with many volumes](decisions/example-store.md)
 - [Replicated volumes under load](decisions/replicas-under-load.md)
@@ -162,7 +163,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
   [821](bugs/open/bug-821-isolated-rollback.md),
   [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
-  [912](bugs/open/bug-912-changed-cell-without-map.md), [1023](bugs/open/bug-1023-rollback-of-last-write.md),
+  [912](bugs/open/bug-912-changed-cell-without-map.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [998](bugs/open/bug-998-primary-with-outdated-placement.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
@@ -412,7 +413,8 @@ the history of expirations.
   [1024](bugs/fixed/bug-1024-interrupted-first-write-hides-rollback.md), [1025](bugs/fixed/bug-1025-snapshot-before-first-write.md),
   [1026](bugs/fixed/bug-1026-outdated-counter-sector.md), [1027](bugs/fixed/bug-1027-written-zeros-get-no-tag.md),
   [1028](bugs/fixed/bug-1028-counter-sync-exceeds-peer-timeout.md), [1029](bugs/fixed/bug-1029-checkpoint-precedes-counter-sync.md),
-  [1030](bugs/fixed/bug-1030-torn-counter-hides-rollback.md), [1031](bugs/fixed/bug-1031-periodic-update-completes-low-counter.md)
+  [1030](bugs/fixed/bug-1030-torn-counter-hides-rollback.md), [1031](bugs/fixed/bug-1031-periodic-update-completes-low-counter.md),
+  [1023](bugs/fixed/bug-1023-rollback-of-last-write.md), [1200](bugs/fixed/bug-1200-failed-sync-completes-counter.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),

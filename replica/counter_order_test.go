@@ -56,6 +56,7 @@ func TestSnapshotDuringConcurrentWritesLosesNone(t *testing.T) {
 			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
+			term.omitAcknowledgments()
 			restore := term.writeOutOfOrder(restored)
 			a.crashProcess()
 			v.servers[1].crashProcess()

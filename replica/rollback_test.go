@@ -163,6 +163,11 @@ func (t *testTerm) writeWithSnapshot(value int64, s *testServer) (restore func()
 	return restore
 }
 
+// omitAcknowledgments makes the later writes of t skip their second round trip.
+func (t *testTerm) omitAcknowledgments() {
+	t.storedAcknowledgment.Token++
+}
+
 // requireYield lets s compete until it is stale, and requires that it answers no read.
 func (s *testServer) requireYield() {
 	s.t.Helper()
@@ -224,7 +229,7 @@ func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
 	})
 }
 
-// Bug 506. The primary fails before any other copy has learned that the last write was acknowledged.
+// Bug 506. The primary fails before any other copy has learned that the last write was acknowledged, as one of d0ca6e42 can.
 func TestSnapshotDuringLastWriteHandsOverAfterImmediateCrash(t *testing.T) {
 	t.Parallel()
 	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
@@ -234,6 +239,7 @@ func TestSnapshotDuringLastWriteHandsOverAfterImmediateCrash(t *testing.T) {
 			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
+			term.omitAcknowledgments()
 			restore := term.writeWithSnapshot(2, restored)
 			a.crashProcess()
 			v.servers[1].crashProcess()
@@ -342,6 +348,7 @@ func TestBackupDuringLastWriteYieldsAfterImmediateCrash(t *testing.T) {
 			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
 			term := a.waitForCompleteTerm()
 			term.requireWrite(0, 1)
+			term.omitAcknowledgments()
 			restore := term.writeWithSnapshot(3, restored)
 			a.crashProcess()
 			v.servers[1].crashProcess()

@@ -92,7 +92,6 @@ They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFol
 
 These come from reading alone:
 
-- `syncBegun` keeps `isComplete` after a failed sync, so a later advance may skip its sync (bug 1025). The example's `checksums.go` syncs without a reference to its descriptor (bug 1152).
 - Acceptors of `d0ca6e42` ignore `FlagIfLive`, so a suspended move may create a record there that delays the next holder. New monitors ignore the hold-down of such a server.
 - A session's timeout in the agent does not grow with F14.
 - `wait` touches no disk on an idle secondary, so a hung disk may count as current.

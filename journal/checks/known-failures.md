@@ -8,7 +8,7 @@ reproductions were not repeated for this table. "No promise" means that the [gua
 | Failure | State |
 | --- | --- |
 | The undeleted source of a move serves old data. | Fixed by bug 277 (`TestSourceOfMoveCannotConfirmOtherCopy`). A move of all current copies is open bug 810. |
-| A snapshot from during concurrent writes loses one. | Fixed by bug 506 (`TestSnapshotDuringConcurrentWritesLosesNone`). Bugs 811 and 902 fixed other snapshots, and open bug 1023 has the last write. |
+| A snapshot from during concurrent writes loses one. | Fixed by bug 506 (`TestSnapshotDuringConcurrentWritesLosesNone`). Bugs 811, 902 and 1023 fixed other snapshots. |
 | Rolled-back acceptors give two primaries. | Fixed by bug 703 if they reach a peer (`TestNodeWithRemovedKeyLearnsLaterMap`). Otherwise open bug 821. |
 | Backups from before the migration give two primaries. | The same (`TestMajorityFromBeforeMigrationLearnsLaterMap`). |
 | `cluster recover` declares running hosts lost. | Open bug 822. |

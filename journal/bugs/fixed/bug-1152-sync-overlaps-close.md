@@ -5,3 +5,5 @@
 - **Cause:** `File.Fd` holds no reference to the descriptor.
 - **Fix:** `SyncData` and `writeBack` go through `atomicfile.CallWithDescriptor`, which holds one.
 - **Test:** `TestSyncDataMayOverlapClose`, under the race detector.
+- **Other uses of `File.Fd`:** `Copy.OpenFile` and `Copy.Delete` could overlap `Copy.Close` in the same way, and now hold a reference too. That was found by reading. The example's syncs cannot
+  overlap the closing of their files, because each call holds `volumeCopy.openMutex` or is the only user. The state file is closed under the mutex of its commits.

@@ -8,4 +8,7 @@
 - **Rejected:** Counting a write only at the next message leaves every idle secondary behind its primary, so each would yield after a crash. Preferring the former primary at equal counters moves every idle
   volume back when its server returns, and does not decide between two secondaries. A second round trip for each write would slow every store. A size in each piece would count a repeated piece twice.
 - **Test:** `TestSnapshotBetweenPiecesOfWriteLosesNone` in `replica`, which now uses that call.
+- **On real processes:** The example was changed to send a write of 8 KiB in two calls, 3 s apart, with package `replica` unchanged. The secondary's ext4 device returned to a snapshot from between them and won the lease,
+  and then the former primary started. With `d0ca6e42`, the second piece was lost on both copies in 3 of 3 runs. With `ApplyPartialWrite`, the copy yielded and the read was right in 3 of 3. Today's package with `ApplyWrite`
+  for both pieces lost it in 3 of 3. With a snapshot from after the write, all three builds passed.
 - **Cost:** None at run time. A store that sends pieces must change its calls, and keeps the bug until then.

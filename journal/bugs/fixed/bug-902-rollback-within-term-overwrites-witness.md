@@ -11,4 +11,4 @@
   `TestEveryCurrentCopyTakesOverAfterRandomDiskFaults` require that no power loss needs an operator. The second now loses only unsynced changes. Each part has a mutant.
 - **Cost:** One more sync in each write on each copy, and one at the end of a resynchronization. In three alternating runs on a loaded machine, the example's median write
   of 4 KiB went from 3.3, 4.6 and 8.2 ms to 3.8, 5.1 and 12.4 ms, and its servers' CPU time per write rose by 14, 14 and 28%.
-  [Bug 1023](../open/bug-1023-rollback-of-last-write.md) remains.
+  [Bug 1023](bug-1023-rollback-of-last-write.md) covers the last write.

@@ -6,4 +6,4 @@
 - **Fix:** Before the first write of a term returns, each other member stores and syncs its acknowledgment.
 - **Rejected:** To count a write that is only begun would refuse a copy after an ordinary crash during the first advance of a term.
 - **Test:** `TestReturningSecondaryKeepsOnlyWriteOfSkippedTermAfterPowerLoss` in `replica`, with a mutant.
-- **Cost:** One more call and one sync on each secondary in the first write of a term. A secondary that fails between that write and the call still cannot tell it from an interrupted one, as in [bug 1023](../open/bug-1023-rollback-of-last-write.md).
+- **Cost:** One more call and one sync on each secondary in the first write of a term. Since [bug 1023](bug-1023-rollback-of-last-write.md), every write has them.
