@@ -17,3 +17,19 @@ would then pass for a rollback. A member that misses the second call becomes sta
 
 ## Cost
 
+The example store with two copies on ext4 loop devices served 1,500 serial writes of 4 KiB through NBD (`qemu-img bench -w -d 1`). Both builds ran
+alternately five times, on four shared cores. The CPU time is that of both servers.
+
+| For each write | Before | After | Change in each pair of runs |
+| --- | --- | --- | --- |
+| Latency | 2.7-3.7 ms | 3.7-4.5 ms | +22 to 36% |
+| CPU time | 2.6-3.4 ms | 3.8-4.5 ms | +33 to 53% |
+
+Six earlier pairs on a saturated machine went from 3.4-8.0 ms to 4.6-18.2 ms. A longer link adds its round trip, and a slower disk its sync. Reads and leases cost nothing more,
+and a term's first write already had both steps. The fix was kept, because the alternative loses an acknowledged write.
+
+## Checks
+
+Four runs of random faults on four real servers, with power losses and disk errors, verified 38,000 writes. No read was wrong, and every volume became current
+without an operator. In two runs, 17 requests failed with `EIO` during injected device errors, as they do when the primary cannot read and has no standby. Earlier builds
+show that too. Rolling upgrades from `d0ca6e42` with power losses passed.
