@@ -94,6 +94,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Package replica and the NBD example](decisions/replicated-volume.md)
 - [Replica sets and the write-intent bitmap](decisions/replica-sets.md)
 - [The state of copies must survive or reveal damage](decisions/replica-state-file.md)
+- [Every member stores the outcome of a write](decisions/stored-acknowledgments.md)
 - [Copied directories](decisions/copied-directories.md)
 - [The example as a store with many volumes](decisions/example-store.md)
 - [Replicated volumes under load](decisions/replicas-under-load.md)
@@ -131,6 +132,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Chance failures in the tests of commands, runbooks and the audit](decisions/test-reliability-commands.md)
 - [Chance failures in the audit and the scenario tests](decisions/test-reliability-scenarios.md)
 - [The margins of the audit under load](decisions/test-reliability-audit.md)
+- [The build cache and the stages of CI](decisions/ci-resources.md)
 - [Timing and the race detector](decisions/timing-and-the-race-detector.md)
 
 ## Open bugs by cause
@@ -154,7 +156,8 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),
   [574](bugs/open/bug-574-renewal-overtakes-queued-release.md)
 - **Members cannot tell a slow standby from a failed one, or forget the last holder:**
-  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md)
+  [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
+  [1260](bugs/open/bug-1260-last-holder-wins-after-partial-partitions.md)
 - **A client does not learn of its eviction:** [1162](bugs/open/bug-1162-evicted-watcher-is-late.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
@@ -162,11 +165,11 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **No running node has a trace of the later state:** [810](bugs/open/bug-810-rollback-without-witness.md),
   [821](bugs/open/bug-821-isolated-rollback.md),
   [822](bugs/open/bug-822-false-recovery-statement.md), [840](bugs/open/bug-840-old-idempotency-key-gives-second-id.md),
-  [912](bugs/open/bug-912-changed-cell-without-map.md), [1023](bugs/open/bug-1023-rollback-of-last-write.md),
+  [912](bugs/open/bug-912-changed-cell-without-map.md),
   [903](bugs/open/bug-903-write-during-comparison.md), [906](bugs/open/bug-906-moved-copy-waits.md),
   [998](bugs/open/bug-998-primary-with-outdated-placement.md)
 - **The controller or a report lacks evidence:** [831](bugs/open/bug-831-wave-before-path-evidence.md),
-  [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md)
+  [929](bugs/open/bug-929-crash-without-inventory-raises-only-warning.md), [1133](bugs/open/bug-1133-frozen-count-waits-for-pause.md)
 
 ## Fixed bugs by cause
 
@@ -412,7 +415,8 @@ the history of expirations.
   [1024](bugs/fixed/bug-1024-interrupted-first-write-hides-rollback.md), [1025](bugs/fixed/bug-1025-snapshot-before-first-write.md),
   [1026](bugs/fixed/bug-1026-outdated-counter-sector.md), [1027](bugs/fixed/bug-1027-written-zeros-get-no-tag.md),
   [1028](bugs/fixed/bug-1028-counter-sync-exceeds-peer-timeout.md), [1029](bugs/fixed/bug-1029-checkpoint-precedes-counter-sync.md),
-  [1030](bugs/fixed/bug-1030-torn-counter-hides-rollback.md), [1031](bugs/fixed/bug-1031-periodic-update-completes-low-counter.md)
+  [1030](bugs/fixed/bug-1030-torn-counter-hides-rollback.md), [1031](bugs/fixed/bug-1031-periodic-update-completes-low-counter.md),
+  [1023](bugs/fixed/bug-1023-rollback-of-last-write.md), [1200](bugs/fixed/bug-1200-failed-sync-completes-counter.md)
 - **A version number did not identify a map:** [702](bugs/fixed/bug-702-recovery-forks-map.md),
   [703](bugs/fixed/bug-703-rollback-before-key-rotation.md), [750](bugs/fixed/bug-750-recovery-without-survivor.md),
   [910](bugs/fixed/bug-910-announced-map-freezes-pod.md), [911](bugs/fixed/bug-911-rollback-with-late-peers.md),
@@ -463,7 +467,7 @@ the history of expirations.
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md)
-- **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md), [1133](bugs/fixed/bug-1133-frozen-count-waits-for-pause.md),
+- **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
