@@ -94,10 +94,22 @@ func (l *Lease) askPeer(question proposer.PeerQuestion, ask func(context.Context
 // PublishGeneration returns nil once a majority of the cell has accepted generation, which this replica must
 // have stored durably. From then on no replica with a lower one can win, and this one may reduce its replica set.
 func (l *Lease) PublishGeneration(ctx context.Context, generation Generation) error {
+	return l.waitForPublication(ctx, func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
+		l.client.engine.PublishGeneration(now, claim, generation.convert(), onDone)
+	})
+}
+
+// RepublishGeneration returns nil once a majority of the cell has again accepted the lease's present generation. Call it
+// before you publish a generation that another copy lacks: if this server has stopped receiving, that copy can then take over.
+func (l *Lease) RepublishGeneration(ctx context.Context) error {
+	return l.waitForPublication(ctx, l.client.engine.RepublishGeneration)
+}
+
+func (l *Lease) waitForPublication(ctx context.Context, begin func(now Instant, claim *proposer.Claim, onDone func(Instant, error))) error {
 	var result error
 	done := make(chan struct{})
 	err := l.client.submit(transport.ClassRenewal, func(now Instant) {
-		l.client.engine.PublishGeneration(now, &l.claim, generation.convert(), func(_ Instant, err error) {
+		begin(now, &l.claim, func(_ Instant, err error) {
 			result = err
 			l.client.wakeCaller(done)
 		})

@@ -13,10 +13,12 @@ func (f *fixture) advanceAsSoleCopy(previous volease.Generation) volease.Generat
 	f.t.Helper()
 	lease := f.acquire(f.a, volease.WithReplica(volease.Replica{Generation: previous, IsSoleCopy: true}))
 	f.requireError("PublishGeneration", lease.PublishGeneration(f.ctx, previous), volease.ErrInvalidGeneration)
+	f.requireError("RepublishGeneration", lease.RepublishGeneration(f.ctx), nil)
 	next := previous.Next(lease.Token())
 	f.requireError("PublishGeneration", lease.PublishGeneration(f.ctx, next), nil)
 	f.requireError("Release", lease.Release(f.ctx), nil)
 	f.requireError("PublishGeneration", lease.PublishGeneration(f.ctx, next), volease.ErrReleased)
+	f.requireError("RepublishGeneration", lease.RepublishGeneration(f.ctx), volease.ErrReleased)
 	return next
 }
 

@@ -52,7 +52,7 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	// A copy that stores the generation before its publication can win the lease at every step.
 	t.sendSet(a.mirrors, stored.replicaSet, begun, previous.hasGenerationOf)
 
-	if err := t.lease.PublishGeneration(ctx, stored.Generation); err != nil {
+	if err := t.publishSet(ctx, stored.replicaSet); err != nil {
 		return errors.Join(t.checkHeld(), err)
 	}
 
@@ -67,6 +67,18 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 		c.logger.Info("the replica set has changed", "generation", stored.Generation, "members", a.target)
 	}
 	return nil
+}
+
+// publishSet makes the members without the generation of set stale. This server may be the one that has stopped receiving, so the
+// cell must first reply after their failure. Otherwise the only copy that could win the lease would be unreachable.
+func (t *Term) publishSet(ctx context.Context, set replicaSet) error {
+	informed := t.mirrors.selectMirrors(func(m *mirror) bool { return m.hasStoredSet(set) })
+	if 1+len(informed) < len(set.Members)+set.Anonymous.Count {
+		if err := t.lease.RepublishGeneration(ctx); err != nil {
+			return err
+		}
+	}
+	return t.lease.PublishGeneration(ctx, set.Generation)
 }
 
 // sendSet sends set to those of mirrors whose own set satisfies isRecipient.

@@ -23,6 +23,8 @@ const suspensionDelay = time.Second
 type partitionFilter struct {
 	link          nodetransport.Link
 	isPartitioned atomic.Bool
+	// dropsIncoming fails one direction only.
+	dropsIncoming atomic.Bool
 }
 
 func (f *partitionFilter) Attach(link nodetransport.Link)    { f.link = link }
@@ -35,7 +37,7 @@ func (f *partitionFilter) FilterOutgoing(class nodetransport.Class, to netip.Add
 }
 
 func (f *partitionFilter) FilterIncoming(class nodetransport.Class, from netip.AddrPort, payload []byte) {
-	if !f.isPartitioned.Load() {
+	if !f.isPartitioned.Load() && !f.dropsIncoming.Load() {
 		f.link.Deliver(class, from, payload)
 	}
 }

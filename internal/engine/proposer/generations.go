@@ -145,6 +145,19 @@ func (p *Proposer) PublishGeneration(now clock.Instant, claim *Claim, generation
 	}
 }
 
+// RepublishGeneration is PublishGeneration for the generation that claim already states. Earlier acceptances do not count.
+func (p *Proposer) RepublishGeneration(now clock.Instant, claim *Claim, onDone func(clock.Instant, error)) {
+	switch r := claim.Replica; {
+	case r == nil:
+		onDone(now, ErrInvalidGeneration)
+	case !claim.IsHeld(now):
+		onDone(now, ErrNotHeld)
+	default:
+		r.current, r.onPublished = 0, append(r.onPublished, onDone)
+		p.continuePublication(now, claim.volume)
+	}
+}
+
 // continuePublication sends the generation of v to the members that lack it, if a callback waits for that.
 func (p *Proposer) continuePublication(now clock.Instant, v *volume) {
 	if v.state == stateHolding && v.claim.Replica != nil && len(v.claim.Replica.onPublished) > 0 {
