@@ -411,6 +411,9 @@ the history of expirations.
   [811](bugs/fixed/bug-811-snapshot-between-pieces.md), [902](bugs/fixed/bug-902-rollback-within-term-overwrites-witness.md),
   [1020](bugs/fixed/bug-1020-addition-fails-beside-other-change.md), [1021](bugs/fixed/bug-1021-distant-copy-is-not-resynchronized.md),
   [1022](bugs/fixed/bug-1022-repeated-addition-drops-silent-copy.md)
+- **The store took the wrong server for the failed one, or waited for a lost one:** [1300](bugs/fixed/bug-1300-primary-that-only-transmits.md),
+  [1301](bugs/fixed/bug-1301-outdated-placement-in-connector.md), [1302](bugs/fixed/bug-1302-unreachable-successor.md),
+  [1303](bugs/fixed/bug-1303-removal-waits-for-second-lost-server.md)
 - **The check for a rollback missed a state, or took another fault for one:**
   [1024](bugs/fixed/bug-1024-interrupted-first-write-hides-rollback.md), [1025](bugs/fixed/bug-1025-snapshot-before-first-write.md),
   [1026](bugs/fixed/bug-1026-outdated-counter-sector.md), [1027](bugs/fixed/bug-1027-written-zeros-get-no-tag.md),

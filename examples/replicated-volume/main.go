@@ -125,6 +125,7 @@ func newConnectCommand(shared *options) *cobra.Command {
 					_, err := client.WaitForHolder(ctx, shared.volume, 0) // It refuses the volume of another cluster.
 					return err
 				})
+				go c.FollowPlacement(ctx, connector.PlacementPollInterval)
 				group.Go(func() error { return connector.RunNBDServer(ctx, arguments[0], c) })
 				return ignoreCancellation(group.Wait())
 			})

@@ -128,10 +128,11 @@ func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.
 }
 
 // RemoveCopy verifies the primary's data, keeps the copy on server current until all others are, and then deletes it.
-// The server may be down.
+// The server may be down, and the call then does not wait for other copies that are down and stale.
 func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 	var remaining rpc.Message
 	var verifiedToken uint64
+	isLost := false
 	err := v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
 		// The copy on server may have the only intact data of a sector that nothing has read since its damage.
 		if primary.ServiceAddress != server && primary.Token != verifiedToken {
@@ -142,7 +143,10 @@ func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 		}
 		err := v.removeFromPlacement(ctx, primary, server)
 		if err == nil {
-			remaining, err = v.waitOnPrimary(ctx, primary)
+			if remaining, err = v.waitOnPrimary(ctx, primary); err != nil && v.isLostCopyRemoved(ctx, primary, server) {
+				isLost = true
+				return nil
+			}
 		}
 		if err == nil && slices.Contains(remaining.Placement.Servers, server) {
 			err = errors.New("a concurrent change has added the copy again")
@@ -152,6 +156,10 @@ func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 	if err != nil {
 		return err
 	}
+	if isLost { // If the server returns, its files must stay until all other copies are current.
+		slog.Warn("the volume has no copy on this server, but files may be left there, and another copy is down; repeat the command if it returns")
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	_, err = v.callServer(ctx, server, "delete-copy", remaining)
@@ -160,6 +168,30 @@ func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 		return nil
 	}
 	return err
+}
+
+// isLostCopyRemoved reports whether server is down, and no copy that can become primary has it in its placement. Another copy
+// must be down too, and all that run must be current.
+func (v Volume) isLostCopyRemoved(ctx context.Context, primary volease.Holder, server string) bool {
+	if _, err := v.GetStatus(ctx, server); !errors.Is(err, rpc.ErrNoResponse) {
+		return false
+	}
+	status, err := v.GetStatus(ctx, primary.ServiceAddress)
+	if err != nil || status.Role != replica.RolePrimary || slices.Contains(status.Placement.Servers, server) {
+		return false
+	}
+	currentCount := 0
+	for _, address := range status.Placement.Servers {
+		peer, err := v.GetStatus(ctx, address)
+		if errors.Is(err, rpc.ErrNoResponse) {
+			continue
+		}
+		if err != nil || peer.IsDamaged || peer.Placement.Version != status.Placement.Version || !slices.Contains(status.Members, peer.ID) {
+			return false
+		}
+		currentCount++
+	}
+	return currentCount == len(status.Members) && currentCount < len(status.Placement.Servers)
 }
 
 func (v Volume) removeFromPlacement(ctx context.Context, primary volease.Holder, server string) error {

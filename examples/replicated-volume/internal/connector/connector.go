@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,12 @@ func New(leases *volease.Client, transport *rpc.Client, volume volease.VolumeID)
 func (c *Connector) Attach(ctx context.Context) (size int64, err error) {
 	err = c.repeatInOrder(ctx, c.openSession)
 	return c.size.Load(), err
+}
+
+// FollowPlacement keeps the volume's servers known while no request is sent, until ctx ends. A failed path to the
+// primary is reported through them.
+func (c *Connector) FollowPlacement(ctx context.Context, interval time.Duration) {
+	c.router.pollServers(ctx, interval, "get-placement", func(result rpc.Message) { c.router.updatePlacement(result.Placement) })
 }
 
 // Read fills buffer with the volume's data at offset.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 )
@@ -42,14 +44,16 @@ type router struct {
 	transport *rpc.Client
 	volume    volease.VolumeID
 	route     atomic.Pointer[route]
-	// routeMutex serializes the changes of route.
+	// routeMutex serializes the changes of route and placement.
 	routeMutex sync.Mutex
-	// placement is that of the latest session.
+	// placement is that of the latest session, or a newer one from any response.
 	placement atomic.Pointer[rpc.Placement]
+	// searchSemaphore lets the slow requests share one searchPrimary.
+	searchSemaphore *semaphore.Weighted
 }
 
 func newRouter(leases *volease.Client, transport *rpc.Client, volume volease.VolumeID) *router {
-	r := &router{leases: leases, transport: transport, volume: volume}
+	r := &router{leases: leases, transport: transport, volume: volume, searchSemaphore: semaphore.NewWeighted(1)}
 	r.route.Store(newRoute(volease.Holder{}))
 	r.placement.Store(&rpc.Placement{})
 	return r
@@ -57,6 +61,7 @@ func newRouter(leases *volease.Client, transport *rpc.Client, volume volease.Vol
 
 // followPrimary directs requests to each new primary until ctx ends.
 func (r *router) followPrimary(ctx context.Context) error {
+	go r.searchPrimary(ctx)
 	for {
 		holder, err := r.leases.WaitForHolder(ctx, r.volume, r.route.Load().Token)
 		if err != nil {
@@ -131,5 +136,7 @@ func (r *router) reportUnreachable(primary *route, reason error) {
 
 func (r *router) callPrimary(primary *route, method string, argument rpc.Message) (rpc.Message, error) {
 	argument.Volume, argument.Token = r.volume.String(), primary.Token
-	return r.transport.CallWithTimeout(primary.ctx, rpc.HeartbeatTimeout, primary.ServiceAddress, method, argument)
+	result, err := r.transport.CallWithTimeout(primary.ctx, rpc.HeartbeatTimeout, primary.ServiceAddress, method, argument)
+	r.updatePlacement(result.Placement)
+	return result, err
 }

@@ -40,10 +40,12 @@ type Message struct {
 	Offset  int64           `json:"offset,omitzero"`
 	Size    int64           `json:"size,omitzero"`
 	// Server is the server that an operator's command names.
-	Server    string           `json:"server,omitzero"`
-	Placement Placement        `json:"placement,omitzero"`
-	Members   []replica.CopyID `json:"members,omitzero"`
-	Data      []byte           `json:"-"`
+	Server string `json:"server,omitzero"`
+	// ServerName is a server's name in lookups.
+	ServerName string           `json:"server_name,omitzero"`
+	Placement  Placement        `json:"placement,omitzero"`
+	Members    []replica.CopyID `json:"members,omitzero"`
+	Data       []byte           `json:"-"`
 }
 
 // Placement lists the addresses of the servers that should have a copy of a volume.

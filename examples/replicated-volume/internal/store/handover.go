@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -28,6 +30,8 @@ func (s *server) addHandoverMethods(mux *http.ServeMux) {
 	mux.Handle("POST /transfer", s.routeToCopy((*volumeCopy).serveTransfer).WithHeartbeats())
 	mux.Handle("POST /drain", rpc.Method(s.serveDrain).WithHeartbeats())
 	mux.Handle("POST /report-unreachable", s.routeToCopy((*volumeCopy).serveReport))
+	mux.Handle("POST /get-placement", s.routeToCopy((*volumeCopy).servePlacement))
+	mux.Handle("POST /look-up-primary", s.routeToCopy((*volumeCopy).serveLookup).WithHeartbeats())
 	mux.Handle("POST /take-reports", rpc.Method(s.reports.serveTake))
 }
 
@@ -36,6 +40,14 @@ func transferTerm(ctx context.Context, term *replica.Term, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	return term.Transfer(ctx, name)
+}
+
+// transferToPreferred is transferTerm, and selects any current copy if that on the server called name cannot take over.
+func transferToPreferred(ctx context.Context, term *replica.Term, name string) error {
+	if err := transferTerm(ctx, term, name); name == "" || !errors.Is(err, volease.ErrNoStandby) {
+		return err
+	}
+	return transferTerm(ctx, term, "")
 }
 
 func (c *volumeCopy) serveTransfer(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
@@ -68,13 +80,25 @@ func (s *server) serveDrain(ctx context.Context, _ rpc.Message) (rpc.Message, er
 	return rpc.Message{}, nil
 }
 
+func (c *volumeCopy) servePlacement(context.Context, rpc.Message) (rpc.Message, error) {
+	return rpc.Message{Placement: c.placement.get()}, nil
+}
+
+// serveLookup looks the primary up for a VM host, whose own lookup needs a path to that server.
+func (c *volumeCopy) serveLookup(ctx context.Context, _ rpc.Message) (rpc.Message, error) {
+	holder, err := c.server.leases.Lookup(ctx, c.volume)
+	return rpc.Message{Token: holder.Token, Server: holder.ServiceAddress, ServerName: holder.Server}, err
+}
+
 // serveReport takes a VM host's report that its requests do not reach the term argument.Token on the server argument.Server.
+// A server that forwards the report names itself as the successor, because the VM host has reached it.
 func (c *volumeCopy) serveReport(_ context.Context, argument rpc.Message) (rpc.Message, error) {
 	if argument.Server != c.server.address {
+		argument.ServerName = c.server.leases.Name()
 		c.server.reports.add(argument)
 	} else if term := c.getHeldTerm(); term != nil && term.Lease().Token() == argument.Token {
 		go func() {
-			if err := c.runWhileOpen(func() error { return transferTerm(c.ctx, term, "") }); err != nil {
+			if err := c.runWhileOpen(func() error { return transferToPreferred(c.ctx, term, argument.ServerName) }); err != nil {
 				slog.Error("the VM host cannot reach this primary, and no other copy can take over", "volume", c.volume, "error", err)
 			} else {
 				slog.Warn("handed over, because the VM host cannot reach this primary", "volume", c.volume)

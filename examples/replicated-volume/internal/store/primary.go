@@ -83,7 +83,7 @@ func (c *volumeCopy) serveRead(ctx context.Context, argument rpc.Message) (rpc.M
 		return rpc.Message{}, err
 	}
 	data := make([]byte, argument.Size)
-	return rpc.Message{Data: data}, c.readData(ctx, term, data, argument.Offset, c.lockAndRepair)
+	return rpc.Message{Data: data, Placement: c.placement.get()}, c.readData(ctx, term, data, argument.Offset, c.lockAndRepair)
 }
 
 func (c *volumeCopy) readData(ctx context.Context, term *replica.Term, buffer []byte, offset int64, repair repairFunc) error {
@@ -114,7 +114,7 @@ func (c *volumeCopy) serveWrite(ctx context.Context, argument rpc.Message) (rpc.
 	if err != nil {
 		return rpc.Message{}, err
 	}
-	return rpc.Message{}, c.writeData(ctx, term, argument.Session, argument.Data, argument.Offset)
+	return rpc.Message{Placement: c.placement.get()}, c.writeData(ctx, term, argument.Session, argument.Data, argument.Offset)
 }
 
 // writeData writes to all copies. The caller holds writeMutex.
