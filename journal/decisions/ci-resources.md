@@ -28,3 +28,10 @@ The packages for two architectures, the nested modules and the linter were not m
 | `-gcflags=-dwarf=false` for the mutants | 24% less space and 7% less CPU time in one comparison. The cache would still grow. |
 | An empty temporary cache | Not built. Each concurrent stage would compile the dependencies, which takes about 100 s of CPU time. |
 | **A temporary cache of hard links to the user's entries** | A run leaves no entry behind, and needs about 7 GB while it lasts. It does not warm the user's cache. SIGKILL leaves the directory `ci.*` in that cache. |
+
+## The real-time tests at twice the load
+
+The logs of CI show no margins of passing tests. So the longest real-time packages ran once more, two at a time on 4 CPUs, where CI has 8,
+on a host with a load average of 75. All ten passed in the ordinary build. Of six with the race detector, two failed:
+`TestRunSupervision/suspended_command` and one case of `TestDivergenceCheckIsExactAtEveryCrashPoint`. Each lost a lease, and both had begun a term within the same 0.3 s, in separate processes and clusters.
+That suggests one stall and [bug 59](../bugs/open/bug-59-short-first-grant.md), but no delay was recorded. Ten repetitions of the first test beside four of the second passed. No test was changed.
