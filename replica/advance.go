@@ -7,6 +7,16 @@ import (
 	"sync"
 )
 
+// advanceUntil takes no lock if isDone is already true.
+func (t *Term) advanceUntil(ctx context.Context, isDone func() bool) error {
+	for !isDone() {
+		if err := t.advanceUnless(ctx, isDone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // advanceUnless lets concurrent callers share one advance.
 func (t *Term) advanceUnless(ctx context.Context, isDone func() bool) error {
 	t.advanceMutex.Lock()
@@ -29,10 +39,8 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	if err := t.raiseCounter(begun); err != nil {
 		return err
 	}
-	if !c.counter.isComplete.Load() { // A complete counter has synced each write of this copy.
-		if err := t.writeDisk(func() error { return c.counter.syncBegun(begun) }); err != nil {
-			return err
-		}
+	if err := t.writeDisk(func() error { return c.syncCounterBeforeState(begun) }); err != nil {
+		return err
 	}
 
 	stored, err := t.updateState(func(s *state) {

@@ -116,6 +116,9 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 
 func (c *Copy) applyUpdate(session Session, u update) error {
 	return c.fence.Admit(session, func() error {
+		if u.IsAcknowledgment {
+			return c.counter.syncAcknowledged(u.Acknowledged)
+		}
 		if err := c.updateCounter(u); err != nil {
 			return err
 		}
@@ -123,11 +126,8 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 		if u.Begun.Token == session.Token { // A position of an earlier term is from the primary's counter, which may be incomplete.
 			begun = u.Begun
 		}
-		// storeLogRecord syncs the counter before the state, and the timeout of an update allows for only one such sync.
-		if c.host.log == nil || !c.counter.isComplete.Load() {
-			if err := c.counter.syncBegun(begun); err != nil {
-				return err
-			}
+		if err := c.syncCounterBeforeState(begun); err != nil {
+			return err
 		}
 		err := c.state.change(func(s *state) {
 			if r := u.Resynchronization; r != nil {
@@ -151,15 +151,19 @@ func (c *Copy) applyUpdate(session Session, u update) error {
 	})
 }
 
+// syncCounterBeforeState makes the counter complete and durable up to begun by the time of the next stored state.
+func (c *Copy) syncCounterBeforeState(begun position) error {
+	if c.host.log != nil && c.counter.isComplete.Load() {
+		return nil // storeLogRecord syncs the counter, and the timeout of an update allows for only one such sync.
+	}
+	return c.counter.syncBegun(begun)
+}
+
 func (c *Copy) updateCounter(u update) error {
-	switch counter, floor := c.counter.getValue(), (writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}); {
-	case u.IsFirstAcknowledgment:
-		return c.counter.raiseDurably(floor)
-	case counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged):
-		return c.counter.raiseInTerm(floor, u.Inherited)
-	default:
+	if counter := c.counter.getValue(); !counter.Begun.isBefore(u.Begun) && !counter.Acknowledged.isBefore(u.Acknowledged) {
 		return nil
 	}
+	return c.counter.raiseInTerm(writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}, u.Inherited)
 }
 
 // pruneServers forgets the removed peers once all other members have answered on a peer. A later term would take a removed peer
