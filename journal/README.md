@@ -146,6 +146,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **A change of the monitor needs no evidence of reach:** [1085](bugs/open/bug-1085-map-starts-fallback-without-reach.md)
 - **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
+- **Renewals do not test the data path:** [1304](bugs/open/bug-1304-primary-that-renews-without-data-path.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"io"
 	"log"
 	"net/http"
@@ -115,4 +116,14 @@ func TestVolumeMovesToOnlyReachableCopy(t *testing.T) {
 	}
 	h.writeValue("two", 0)
 	h.requireValue("two", 0)
+}
+
+// Bug 1304. A handover after a report takes about 4 s.
+func TestPrimaryWithoutTCPHandsOver(t *testing.T) {
+	v := createTestVolume(t)
+	c, primaryIndex, _, _ := v.startCopies()
+	v.isolatedAddress.Store(v.addresses[primaryIndex])
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	testenv.ExpectFailure(t, 1304, c.Read(ctx, make([]byte, 1), 0))
 }

@@ -51,6 +51,8 @@ type testVolume struct {
 	delayedCalls  chan *http.Request
 	// droppedMethod names the method whose next call a proxy neither forwards nor answers.
 	droppedMethod atomic.Value
+	// isolatedAddress names the copy whose calls fail in both directions.
+	isolatedAddress atomic.Value
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -96,6 +98,8 @@ func (v *testVolume) startProxy(target string) string {
 		request.URL.Scheme = "http"
 		request.URL.Host = cmp.Or(target, request.Host)
 		switch method := request.URL.Path[1:]; {
+		case v.isolatedAddress.Load() == request.URL.Host, v.isolatedAddress.Load() != nil && target != "":
+			panic(http.ErrAbortHandler)
 		case v.delayedMethod.CompareAndSwap(method, ""):
 			v.delayCall(writer, request)
 		case v.droppedMethod.CompareAndSwap(method, ""):
