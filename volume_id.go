@@ -31,7 +31,7 @@ func (c *Client) GenerateVolumeID(name string, replicaLocations []string) (Volum
 // DeriveVolumeID is GenerateVolumeID for a creation that may be repeated, also on another host: equal arguments give the same ID.
 // idempotencyKey identifies the creation, for example by its request ID. A volume that is created again after its
 // deletion needs a new key. replicaLocations has no default, and may be empty only in a cluster of one pod.
-// A location in a pod without acceptors is an error, which names the pod to pass instead.
+// A location in a pod without acceptors is an error, which names the locations that replace all of replicaLocations.
 func (c *Client) DeriveVolumeID(name string, replicaLocations []string, idempotencyKey string) (VolumeID, error) {
 	return c.buildVolumeID(func(m *placement.Map) (VolumeID, error) {
 		return m.DeriveVolumeID(name, replicaLocations, idempotencyKey)

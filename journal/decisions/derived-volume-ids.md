@@ -21,7 +21,7 @@ of a pod that always had them, whose ID must have its own home. So without a new
 | --- | --- | --- |
 | Has acceptors | Has acceptors | The same ID, whatever happened between. |
 | Has acceptors | Is served | An error. |
-| Is served | Is served | An error. The location of the pod that served it then gives the same ID, if that still has acceptors. |
+| Is served | Is served | An error. The locations that it names give the same ID, if the same pods serve them. |
 | Is served | Has acceptors | Another ID, as in `d0ca6e42`. No map shows that the pod was served. `volume create` refuses it if the inventory has the name. |
 
 The last row needs a first call by the old release, so upgrade the programs before a served pod gets acceptors.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -72,4 +73,19 @@ func TestKeyOfEarlierReleaseKeepsItsIDAfterPodGainsAcceptors(t *testing.T) {
 		secondID = fmt.Errorf("the ID is %v, expected %v or an error", id, first)
 	}
 	testenv.ExpectFailure(t, 840, secondID)
+}
+
+// Bug 1220. Release d0ca6e42 took the home of the first two serving pods of the sorted locations.
+func TestLocationsInErrorGiveIDOfEarlierRelease(t *testing.T) {
+	m := mustBuildMap(t, buildPodTopology(map[string]string{"p0": "pc", "pd": "pa"}, "pa", "pb", "pc"))
+	for list, earlierHome := range map[string]string{
+		"pd/r1": "pa", "pd/r1 pb/r1": "pa pb", "pd/r1 pc/r1 pb/r1": "pb pc", "pa/r1 pb/r1 p0/r1": "pa pc", "pb/r1 pd/r1 p0/r1": "pb pc",
+	} {
+		_, refusal := m.DeriveVolumeID("disk", strings.Fields(list), "key")
+		_, advice, _ := strings.Cut(fmt.Sprint(refusal), "replace all replica locations by")
+		id, err := m.DeriveVolumeID("disk", regexp.MustCompile(`\w+`).FindAllString(advice, -1), "key")
+		if expected, _ := m.DeriveVolumeID("disk", strings.Fields(earlierHome), "key"); err != nil || id != expected {
+			t.Errorf("locations %s: the advice of %q gives %v and %v, expected %v", list, refusal, id, err, expected)
+		}
+	}
 }

@@ -193,14 +193,20 @@ func (m *Map) DeriveVolumeID(name string, replicaLocations []string, idempotency
 	case len(replicaLocations) == 0:
 		replicaLocations = []string{m.Acceptors[0].Location}
 	}
+	replicaLocations = slices.Sorted(slices.Values(replicaLocations))
 	for _, location := range replicaLocations {
 		if servingPod, isKnown := m.findServingPod(location); isKnown && servingPod != location && servingPod != GetPod(location) {
+			// The error names the whole home: a replacement of only one location can change which two pods sort first.
+			label, err := m.selectHome(replicaLocations)
+			if err != nil {
+				return VolumeID{}, err
+			}
 			return VolumeID{}, fmt.Errorf("the pod of replica location %q has no acceptors, so the ID of an idempotency key would change with the pod that serves it; "+
-				"unless the key was used while another pod served it or while it had acceptors, pass the location %q instead", location, servingPod)
+				"unless the key was used while another pod served it or while it had acceptors, replace all replica locations by %q", location, m.Homes[label].Pods)
 		}
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "idempotency %x %x %x", m.ClusterID[:], name, idempotencyKey))
-	return m.buildVolumeID(name, slices.Sorted(slices.Values(replicaLocations)), bytes.NewReader(digest[:]), func(int, []string) []CellID { return nil })
+	return m.buildVolumeID(name, replicaLocations, bytes.NewReader(digest[:]), func(int, []string) []CellID { return nil })
 }
 
 // searchVolumeID increments the random part of suffix until the ID hashes to one of cells. If there

@@ -12,4 +12,4 @@ named, and the label of a home never changes. [The decision](../../decisions/der
 
 **Tests.** `TestIdempotencyKeyGivesOneIDInEveryMapVersion`, and `TestDerivedIDsEqualThoseOfEarlierRelease` for the IDs of `d0ca6e42`.
 
-**Cost.** A program that uses keys in a pod of `served_by` must pass the serving pod, which gives the ID that it got before. No format changed.
+**Cost.** A program that uses keys in a pod of `served_by` must pass the pods that the error names ([bug 1220](bug-1220-serving-pod-gives-second-id.md)), which gives the ID that it got before. No format changed.
