@@ -98,7 +98,10 @@ func TestKeyRotationOmitsRetiredAcceptorOfOutdatedTopology(t *testing.T) {
 	f.runScript("cp topology.yaml previous.yaml")
 	f.prepareChange("", "p0r3")
 	f.runBlock(changeSection, 2)
-	f.runScript("cp previous.yaml topology.yaml")
+	// Bug 1225. This topology also describes an acceptor that is about to join again.
+	f.runScript("mv topology.yaml current.yaml; cp previous.yaml topology.yaml")
+	f.runVolease(1, "no key was changed: p0r3 has only the acceptor p0r3", "key", "rotate", "p0r0", "p0r1", "p0r2", "p0r3")
+	f.runScript("cp current.yaml topology.yaml")
 	f.runVolease(0, "", "key", "rotate", "p0r0", "p0r1", "p0r2", "p0r3")
 	if highestID := f.loadKeyring("hosts", "p0r3", "keyring.yaml").FindHighestID(); highestID != 1 {
 		t.Errorf("the highest key ID of the retired acceptor is %d, expected 1", highestID)
@@ -216,6 +219,8 @@ func TestKeyRotationFindsListedServerWithStaleKeyFile(t *testing.T) {
 	l := f.startLoad("p0/r0")
 	f.runScript(`mkdir hosts/copy; cp hosts/s2/credential.yaml hosts/copy`)
 	f.runVolease(1, "the servers s2 do not accept the new key", "key", "rotate", "--wait", "0s", "p0r0", "p0r1", "p0r2", "s1", "copy", "v1")
+	// Bug 1222. The error does not name the omitted s1.
+	f.runVolease(1, "the servers s2 do not accept the new key", "key", "rotate", "--force", "--wait", "0s", "p0r0", "p0r1", "p0r2", "copy", "v1")
 	if id := f.loadKeyring("hosts", "v1", "reader.yaml").PrimaryID; id != 1 {
 		t.Fatalf("v1 sends with key %d, which s2 lacks", id)
 	}
@@ -255,4 +260,18 @@ func TestForcedKeyRotationWithFullFilesRevokesRunningAcceptor(t *testing.T) {
 	f.fillKeyFiles()
 	f.runVolease(1, "p0r2 did not answer, and still have old keys", "key", "rotate", "--force", "p0r0", "p0r1", "s1", "s2", "v1")
 	f.requireOnlyKey(9, "p0r0/keyring.yaml", "p0r1/keyring.yaml")
+}
+
+// Bug 1221. p0r1 answers with an empty state directory, so the cell needs the omitted p0r2.
+func TestForcedKeyRotationCountsOnlyVotingAcceptors(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.controlService("stop", adminHost) // The controller would enrol the new directory.
+	f.killAcceptors("p0r1")
+	f.runScript("rm -r hosts/p0r1/state")
+	f.startServices("p0r1")
+	f.runVolease(1, "no majority of cell 0 answers with the new key and votes", "key", "rotate", "--force", "--wait", "0s", "p0r0", "p0r1", "s1", "s2", "v1")
+	if id := f.loadKeyring("hosts", "s1", "credential.yaml").PrimaryID; id != 1 {
+		t.Fatalf("s1 sends with key %d, which p0r2 lacks", id)
+	}
 }

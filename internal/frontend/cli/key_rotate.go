@@ -51,7 +51,8 @@ func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRu
 	if run.Map, err = findMapWithAnyKey(command, node, keys); run.Map == nil {
 		return err
 	}
-	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, listKeyRecipients(command, run.Map), run.Map.ListRetiredSince(0)); err != nil {
+	recipients, retired := classifyAcceptors(command, run.Map)
+	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, recipients, retired); err != nil {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
 	run.OnProgress = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
@@ -61,12 +62,17 @@ func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRu
 	return printKeyring(command, run.NewKeyring)
 }
 
-// listKeyRecipients returns the acceptors of m, and those of topology_file that are about to join. A retired one gets no new key,
-// even if this host's topology is outdated.
-func listKeyRecipients(command *cobra.Command, m *placement.Map) []placement.Acceptor {
+// classifyAcceptors returns as recipients the acceptors of m, and those of topology_file that are about to join. A retired name in
+// topology_file is in neither result: its acceptor is about to join again, or that file is outdated and it must get no new key.
+func classifyAcceptors(command *cobra.Command, m *placement.Map) (recipients, retired []placement.Acceptor) {
 	topology, _ := loadTopology(command, nil) // A host without a usable topology adds no acceptor.
-	joining := slices.DeleteFunc(topology.Acceptors, func(acceptor placement.Acceptor) bool {
-		return slices.ContainsFunc(m.History.Retired, func(retired placement.RetiredAcceptor) bool { return retired.Name == acceptor.Name })
-	})
-	return slices.Concat(m.Acceptors, joining)
+	recipients, retired = slices.Clone(m.Acceptors), m.ListRetiredSince(0)
+	for _, acceptor := range topology.Acceptors {
+		if hasSameName := func(other placement.Acceptor) bool { return other.Name == acceptor.Name }; slices.ContainsFunc(retired, hasSameName) {
+			retired = slices.DeleteFunc(retired, hasSameName)
+		} else {
+			recipients = append(recipients, acceptor)
+		}
+	}
+	return recipients, retired
 }

@@ -48,7 +48,8 @@ func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, accep
 			return nil, fmt.Errorf("%s: %w", host, err)
 		}
 		if name != "" && len(r.keyFiles[index]) == 0 {
-			return nil, fmt.Errorf("%s has only the acceptor %s, which neither the map nor this host's topology_file lists; add it to that file, or omit the host", host, name)
+			return nil, fmt.Errorf("%s has only the acceptor %s, which is not in the map; if its name is new, add it to this host's topology_file, "+
+				`and otherwise omit the host, and run "volease hosts deploy acceptor" for it before it joins again`, host, name)
 		}
 		for _, file := range r.keyFiles[index] {
 			highestID = max(highestID, file.Keys.FindHighestID())

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,14 +109,16 @@ func (r *RotationRun) waitForSurvey(ctx context.Context, check func(control.Surv
 	}
 }
 
-// checkAcceptors requires isDone of each acceptor that answers, and answers from a majority of each cell.
+// checkAcceptors requires isDone of each acceptor that answers, and of a voting majority of each cell in which some member is not done.
 func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDone func(control.Status) bool) error {
 	var pendingNames []string
-	hasAnswered := map[placement.MemberID]bool{}
+	doneStatuses := map[placement.MemberID]control.Status{}
 	for index, acceptor := range survey.Map.Acceptors {
 		status := survey.Statuses[index]
 		isPending := errors.Is(status.Err, control.ErrKeyRejected) || status.Err == nil && !isDone(status.Value)
-		hasAnswered[acceptor.ID] = status.Err == nil && !isPending
+		if status.Err == nil && !isPending {
+			doneStatuses[acceptor.ID] = status.Value
+		}
 		if isPending && !r.isCutOff(acceptor) {
 			pendingNames = append(pendingNames, acceptor.Name)
 		}
@@ -123,10 +126,30 @@ func (r *RotationRun) checkAcceptors(survey control.Survey, failure string, isDo
 	if len(pendingNames) > 0 {
 		return fmt.Errorf("the acceptors %s %s; list their hosts, and read their logs", control.JoinLimited(pendingNames), failure)
 	}
+	isOmitted := func(member placement.MemberID) bool {
+		_, hasStatus := doneStatuses[member]
+		return !hasStatus
+	}
 	for index, cell := range survey.Map.Cells {
-		if !consensus.HasQuorum(cell, func(member placement.MemberID) bool { return hasAnswered[member] }) {
-			return fmt.Errorf("no majority of cell %d answers", index)
+		isVoting := func(member placement.MemberID) bool { return doneStatuses[member].IsVotingIn(&cell) }
+		if slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), isOmitted) && !consensus.HasQuorum(cell, isVoting) {
+			return fmt.Errorf(`no majority of cell %d answers with the new key and votes; run "volease status"`, index)
 		}
+	}
+	return nil
+}
+
+// checkCutOffIsSafe treats the running acceptors that a forced rotation omits like acceptors that are about to stop.
+func (r *RotationRun) checkCutOffIsSafe(survey control.Survey) error {
+	var members []placement.MemberID
+	var names []string
+	for index, acceptor := range survey.Map.Acceptors {
+		if err := survey.Statuses[index].Err; (err == nil || errors.Is(err, control.ErrKeyRejected)) && r.isCutOff(acceptor) {
+			members, names = append(members, acceptor.ID), append(names, acceptor.Name)
+		}
+	}
+	if cells := survey.ComputeHealth().ListCellsAtRisk(members); len(cells) > 0 {
+		return fmt.Errorf(`without the acceptors %s, %d cells would have no ready majority; run "volease ok-to-stop" for them`, control.JoinLimited(names), len(cells))
 	}
 	return nil
 }
@@ -136,15 +159,17 @@ func (r *RotationRun) isCutOff(acceptor placement.Acceptor) bool {
 }
 
 func (r *RotationRun) checkKeyIsAccepted(ctx context.Context, survey control.Survey, editedAt time.Time) error {
-	err := r.checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true })
+	err := cmp.Or(r.checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true }), r.checkCutOffIsSafe(survey))
 	var serverNames []string
 	for _, server := range survey.Fleet.Servers {
-		if !r.IsForced && !slices.Contains(survey.Map.DeniedServers, server.Name) {
+		if !slices.Contains(survey.Map.DeniedServers, server.Name) {
 			serverNames = append(serverNames, server.Name)
 		}
 	}
 	omittedNames, allowsAnyName := r.listServersWithoutCredential(serverNames)
-	if len(omittedNames) > 0 && !allowsAnyName {
+	if r.IsForced {
+		serverNames = slices.DeleteFunc(serverNames, func(name string) bool { return slices.Contains(omittedNames, name) })
+	} else if len(omittedNames) > 0 && !allowsAnyName {
 		return errors.Join(err, fmt.Errorf("no listed host has the credential of the servers %s", control.JoinLimited(omittedNames)))
 	}
 	if time.Since(editedAt) < reloadDelay {
@@ -157,7 +182,8 @@ func (r *RotationRun) checkKeyIsAccepted(ctx context.Context, survey control.Sur
 	pendingNames, err := control.Client{Keyring: r.NewKeyring}.SelectServersWithoutKey(ctx, survey, serverNames, r.currentKeyring)
 	if len(pendingNames) > 0 {
 		return fmt.Errorf("the servers %s do not accept the new key; list their hosts, read their logs, "+
-			"and check that they read the key file itself, not a copy or a bind mount of it", control.JoinLimited(pendingNames))
+			"and check that they read the key file itself, not a copy or a bind mount of it; --force cuts off a server only if no listed host has its credential",
+			control.JoinLimited(pendingNames))
 	}
 	return err
 }
