@@ -40,7 +40,7 @@ func (f File) bufferList(ctx context.Context, list List) (buffered List, closeLi
 func (f File) copyList(ctx context.Context, output io.Writer, list List) error {
 	input := &io.LimitedReader{R: list.Reader, N: maxPipedListSize + 1}
 	volumeCount := 0
-	err := List{list.Name, io.TeeReader(input, output)}.readEntries(ctx, f.checkLocations, func(entry) error {
+	err := f.readImportedEntries(ctx, List{list.Name, io.TeeReader(input, output)}, func(entry) error {
 		volumeCount++
 		return f.checkCount(volumeCount)
 	})

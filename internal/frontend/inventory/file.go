@@ -105,7 +105,9 @@ func (f File) readEntries(ctx context.Context, visit func(entry) error) error {
 }
 
 func (f File) newReader(content io.Reader) *listReader {
-	return newListReader(List{f.Path, content}, requireID)
+	reader := newListReader(List{f.Path, content}, requireID)
+	reader.isInventory = true
+	return reader
 }
 
 func (f File) checkCount(volumeCount int) error {

@@ -59,9 +59,7 @@ func (f File) ImportList(ctx context.Context, options ImportOptions) (Counts, er
 	}
 	imported := newImporter(f, options.OnProgress)
 	replacement, err := imported.prepareImport(ctx, append(sources, func(visit func(entry) error) error {
-		reader := newListReader(list, f.checkLocations)
-		reader.refusesAmbiguousComments = true
-		return reader.requireEntries(ctx, visit)
+		return f.readImportedEntries(ctx, list, visit)
 	})...)
 	if err != nil {
 		return Counts{}, err
@@ -84,6 +82,12 @@ func (f File) ImportList(ctx context.Context, options ImportOptions) (Counts, er
 		return Counts{}, fmt.Errorf("%s has all listed volumes, but %s was not replaced: %w", f.Path, output.Path, err)
 	}
 	return exported.counts, nil
+}
+
+func (f File) readImportedEntries(ctx context.Context, list List, visit func(entry) error) error {
+	reader := newListReader(list, f.checkLocations)
+	reader.isImport = true
+	return reader.requireEntries(ctx, visit)
 }
 
 // newSource returns the entries of f. Unless selection is nil, it omits those that were not in the list of that import.

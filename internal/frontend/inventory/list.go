@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -92,8 +93,10 @@ type listReader struct {
 	checkFirstRow func(fields []string) error
 	// onOtherRow is called with each row that is no entry.
 	onOtherRow func(text string)
-	// refusesAmbiguousComments makes the rows of isAmbiguousComment errors.
-	refusesAmbiguousComments bool
+	// isImport means that no volume or name may be dropped, and that no sender waits for the answer to a row.
+	isImport bool
+	// isInventory means that only the ID of a row counts.
+	isInventory bool
 
 	delimiter rune
 	// header is nil if the list has none.
@@ -131,6 +134,9 @@ func (r *listReader) readEntries(ctx context.Context, visit func(entry) error) e
 }
 
 func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
+	if r.isHeaderBelowTitle() {
+		r.header = nil
+	}
 	isFirstRow := r.header == nil && r.entryCount == 0
 	if isFirstRow {
 		r.delimiter = r.detectDelimiter()
@@ -140,8 +146,8 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 		return entry{position: r.position, idText: idText}, true, nil
 	}
 	if r.isIgnored(isFirstRow) {
-		if r.refusesAmbiguousComments && r.isAmbiguousComment() {
-			return entry{}, false, r.newError(`the row has an ID and starts with "#"; quote its first field to import it, or add a space after "#" to skip it`)
+		if r.isImport && r.isAmbiguousComment() {
+			return entry{}, false, r.newError(`the row has an ID or a name, and starts with "#"; quote its first field to import it, or add a space after "#" to skip it`)
 		}
 		return entry{}, false, nil
 	}
@@ -164,14 +170,28 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 	return parsed, true, err
 }
 
+// isHeaderBelowTitle reports whether the line is the header of an import, whose title, such as "Volumes", is also a heading.
+func (r *listReader) isHeaderBelowTitle() bool {
+	if !r.isImport || r.entryCount > 0 || r.header == nil || r.header.columnCount > 1 || strings.HasPrefix(r.text, "#") {
+		return false
+	}
+	fields, _ := r.parseFields(r.detectDelimiter()) // parseRow reports the error.
+	h := parseHeader(fields)
+	return h != nil && h.columnCount > 1 && (h.locationColumns != nil || h.idColumns != nil) && !slices.ContainsFunc(fields, hasID)
+}
+
 // findLeadingID returns the ID of a row whose other fields need no parsing, or "".
 func (r *listReader) findLeadingID() string {
 	if r.idColumn > 0 || r.idColumn < 0 && r.header != nil {
 		return ""
 	}
 	idText, rest := placement.CutVolumeID(r.text)
-	if strings.Count(rest, `"`)%2 == 1 && !strings.HasPrefix(strings.TrimSpace(rest), "#") {
+	switch {
+	case strings.HasPrefix(strings.TrimSpace(rest), "#"):
+	case strings.Count(rest, `"`)%2 == 1:
 		return "" // A quoted field continues on the next line.
+	case !r.isInventory && (r.header != nil && rest != "" || strings.Contains(rest, placement.VolumeIDPrefix)):
+		return "" // The row can have another name or a second ID.
 	}
 	return idText
 }
@@ -190,11 +210,20 @@ func (r *listReader) isIgnored(isFirstRow bool) bool {
 // If the rest of that field is an ID or its name, the row was commented out.
 func (r *listReader) isAmbiguousComment() bool {
 	fields, _ := r.parseFields(r.delimiter) // A comment need not be valid CSV.
-	if len(fields) < 2 || strings.HasPrefix(fields[0], "# ") || r.idColumn == 0 {
+	if len(fields) < 2 || strings.HasPrefix(fields[0], "# ") {
 		return false
 	}
 	uncommented := strings.TrimLeft(fields[0], "#")
-	return !hasID(uncommented) && slices.ContainsFunc(fields[1:], func(field string) bool { return hasID(field) && !hasIDOfName(field, uncommented) })
+	switch {
+	case hasID(uncommented) || slices.ContainsFunc(fields, func(field string) bool { return hasIDOfName(field, uncommented) }):
+		return false
+	case r.idColumn != 0 && slices.ContainsFunc(fields, hasID):
+		return true
+	case r.header == nil:
+		return r.checkFirstRow(fields) == nil
+	}
+	name, locations := r.header.selectFields(fields)
+	return name != "" && (name != fields[0] || len(locations) > 0)
 }
 
 // beginsWithNameOfID reports whether the first field is the name in another field's ID. A spreadsheet does not quote a leading "#".
@@ -224,7 +253,7 @@ func (r *listReader) addHeaderOrTitle(fields []string, cause error) error {
 	}
 	r.titleErrors = append(r.titleErrors, r.newError("%w", cause))
 	// A single word is rather a wrong ID, whose sender may be waiting for an answer.
-	if len(r.titleErrors) > maxTitleRowCount || !strings.ContainsFunc(strings.TrimSpace(r.text), isSeparator) {
+	if len(r.titleErrors) > maxTitleRowCount || !r.isImport && !strings.ContainsFunc(strings.TrimSpace(r.text), isSeparator) {
 		return r.titleErrors[0]
 	}
 	return nil
@@ -239,12 +268,37 @@ func (r *listReader) parseEntry(fields []string) (entry, error) {
 		r.idColumn, parsed.idColumn = columns[0], columns[0]
 		idText, _ := placement.CutVolumeID(fields[r.idColumn])
 		parsed.idText = cmp.Or(idText, fields[r.idColumn])
+		if idText != "" && !r.isInventory {
+			return parsed, r.checkSingleVolume(parsed)
+		}
 	case r.header != nil:
 		parsed.name, parsed.locations = r.header.selectFields(fields)
 	default:
 		parsed.name, parsed.locations = fields[0], removeEmptyFields(fields[1:])
 	}
 	return parsed, nil
+}
+
+// checkSingleVolume refuses a row that identifies another volume besides that of its ID.
+func (r *listReader) checkSingleVolume(listed entry) error {
+	idName := string(placement.AppendVolumeName(nil, listed.idText))
+	rest := strings.TrimLeftFunc(listed.fields[listed.idColumn][len(listed.idText):], isSeparator)
+	if hasID(rest) && (!hasID(idName) || !strings.HasPrefix(rest, idName)) {
+		return r.newError("column %d contains two IDs; give each volume its own row", listed.idColumn+1)
+	}
+	// Only an import needs the name beside an ID that has the heading of IDs: the inventory finds an ID by the name in it.
+	if r.header == nil || !r.isImport && slices.Contains(r.header.idColumns, listed.idColumn) {
+		return nil
+	}
+	name, _ := r.header.selectFields(listed.fields)
+	if name == "" || name == listed.fields[listed.idColumn] || hasIDOfName(listed.idText, name) || name == strconv.Quote(idName) {
+		return nil
+	}
+	if _, err := listed.parseID(); err != nil {
+		return err
+	}
+	return r.newError(`the row has the name %.80q, but its ID has the name %.80q; correct or remove the name, or, if the ID is that of another volume, `+
+		`add a column "volume_id"`, name, idName)
 }
 
 // findIDColumns returns the columns that may contain the ID of a row. The heading "id" alone is no evidence, because it often has row numbers.

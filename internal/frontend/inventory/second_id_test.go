@@ -100,3 +100,50 @@ func TestCreateRefusesQuotedNameWhoseStoredIDIsDamaged(t *testing.T) {
 	_, err := file.AddID(t.Context(), generateID(t, file, `db "x"`))
 	requireInputError(t, err, "ids.csv:2: invalid volume ID")
 }
+
+// Bug 1223.
+func TestListDropsNoRowIDOrName(t *testing.T) {
+	file := newFile(t)
+	replacer := strings.NewReplacer("FIRST", generateID(t, file, "a").String(), "SECOND", generateID(t, file, "b").String())
+	for _, testCase := range []struct {
+		list, expectedError string
+		isRefusedByAll      bool
+	}{
+		{"volume_id,name,replica\nFIRST,a,p0/r1\n#N/A,c,p0/r1\n", "list.csv:3: the row has an ID or a name", false},
+		{"ticket,name,replica\n#17,c,p0/r1\n18,d,p0/r1\n", "list.csv:2: the row has an ID or a name", false},
+		{"c,p0/r1\n#17,p0/r1\n", "list.csv:2: the row has an ID or a name", false},
+		{"FIRST SECOND\n", "list.csv:1: column 1 contains two IDs", true},
+		{"FIRST,SECOND\n", "list.csv:1: columns 1 and 2 both contain IDs", true},
+		{"name,volume_id\ndb,FIRST\n", `list.csv:2: the row has the name "db"`, false},
+		{"volume_id,name\nFIRST,a\nSECOND,db\n", `list.csv:3: the row has the name "db"`, false},
+		{"name,replica,source\nclone,p0/r1,FIRST\n", `list.csv:2: the row has the name "clone"`, true},
+	} {
+		list := replacer.Replace(testCase.list)
+		_, err := file.ImportList(t.Context(), ImportOptions{List: newList(list)})
+		requireInputError(t, err, testCase.expectedError)
+		if _, err = newList(list).ReadSelectors(t.Context()); testCase.isRefusedByAll {
+			requireInputError(t, err, testCase.expectedError)
+		} else {
+			requireNoError(t, err)
+		}
+	}
+}
+
+func TestImportAcceptsOtherIDInNameCommentOrHeadedTable(t *testing.T) {
+	file := newFile(t)
+	first := generateID(t, file, "a").String()
+	replacer := strings.NewReplacer("FIRST", first, "SECOND", generateID(t, file, "b").String(), "NESTED", generateID(t, file, first).String())
+	importList(t, file, replacer.Replace("FIRST # SECOND\n#note, with a comma\nSECOND,b,clone of FIRST\nNESTED,FIRST\n"), Counts{New: 3})
+	importList(t, file, replacer.Replace("volume_id,parent\nFIRST,\n#note, with a comma\nSECOND,FIRST\n"), Counts{Existing: 2})
+	// An inventory of an earlier release keeps opening.
+	requireNoError(t, os.WriteFile(file.Path, []byte(replacer.Replace("FIRST,renamed,SECOND\n")), 0o600))
+	importList(t, file, first, Counts{Existing: 1})
+}
+
+func TestImportSkipsTitleOfOneWord(t *testing.T) {
+	for _, title := range []string{"Volumes^^", "Volumes", "Inventory"} {
+		for _, list := range listExports(t, title+"\nname^replica1^replica2\ndisk^p0/r1^p0/r2\n") {
+			importList(t, newFile(t), list, Counts{New: 1})
+		}
+	}
+}
