@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -65,7 +66,7 @@ func (s *mapSource) reportVersions(ctx context.Context) {
 func (s *mapSource) reportVersion(ctx context.Context, seed string) {
 	current := s.getMap()
 	client := control.Client{Keyring: s.client.keys.Load(), DialContext: s.client.config.Harness.DialContext}
-	unlisted := slices.DeleteFunc(resolveSeed(ctx, seed), func(address string) bool { return mapfetch.IsListed(current, address) })
+	unlisted := resolveUnlistedSeed(ctx, current, seed)
 	var hexHash string
 	if len(unlisted) > 0 && s.hasClaims.Load() {
 		hash := current.ComputeHash()
@@ -76,8 +77,8 @@ func (s *mapSource) reportVersion(ctx context.Context, seed string) {
 	})
 }
 
-// resolveSeed returns nil if the host of seed has no address.
-func resolveSeed(ctx context.Context, seed string) (addresses []string) {
+// resolveUnlistedSeed returns the addresses of seed that m lacks.
+func resolveUnlistedSeed(ctx context.Context, m *placement.Map, seed string) (addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, mapfetch.Timeout)
 	defer cancel()
 	host, port, _ := net.SplitHostPort(seed) // A malformed seed gives an empty host, which has no address.
@@ -85,5 +86,5 @@ func resolveSeed(ctx context.Context, seed string) (addresses []string) {
 	for _, ip := range ips {
 		addresses = append(addresses, net.JoinHostPort(ip, port))
 	}
-	return addresses
+	return slices.DeleteFunc(addresses, func(address string) bool { return mapfetch.IsListed(m, address) })
 }

@@ -2,6 +2,7 @@ package volease
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -25,7 +26,17 @@ func (s *mapSource) resolveForks(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case acceptor := <-s.forks:
-			s.resolveFork(ctx, acceptor)
+			s.resolveFork(ctx, []string{acceptor.Address.String()})
+		case <-s.seedChecks:
+			unlisted := control.CallEach(*s.seeds.Load(), func(seed string) ([]string, error) { return resolveUnlistedSeed(ctx, s.getMap(), seed), nil })
+			var addresses []string
+			for _, result := range unlisted {
+				addresses = append(addresses, result.Value...)
+			}
+			if len(addresses) == 0 {
+				continue
+			}
+			s.resolveFork(ctx, addresses)
 		}
 		select {
 		case <-ctx.Done():
@@ -35,15 +46,20 @@ func (s *mapSource) resolveForks(ctx context.Context) {
 	}
 }
 
-// resolveFork replaces map_file by the map of acceptor if only that map is in use. One stray acceptor changes nothing.
-func (s *mapSource) resolveFork(ctx context.Context, acceptor placement.Acceptor) {
+// resolveFork replaces map_file by the map of an acceptor at one of addresses if only that map is in use. One stray acceptor changes nothing.
+func (s *mapSource) resolveFork(ctx context.Context, addresses []string) {
 	config, own := &s.client.config, s.getMap()
 	client := control.Client{Keyring: s.client.keys.Load(), PublicKey: s.publicKey, DialContext: config.Harness.DialContext}
-	status, err := client.GetStatus(ctx, acceptor)
-	if err != nil || status.MapVersion <= own.Version && !control.ContradictsHash(own, status.MapVersion, status.MapHash) {
+	var candidates []string
+	for index, result := range control.CallEach(addresses, func(address string) (control.Status, error) { return client.GetStatusAt(ctx, address) }) {
+		if status := result.Value; result.Err == nil && (status.MapVersion > own.Version || control.ContradictsHash(own, status.MapVersion, status.MapHash)) {
+			candidates = append(candidates, addresses[index])
+		}
+	}
+	if len(candidates) == 0 {
 		return
 	}
-	offered, err := client.GetMap(ctx, acceptor.Address.String(), 0)
+	offered, err := client.GetMap(ctx, candidates[rand.N(len(candidates))], 0) //nolint:gosec // It only spreads load.
 	if err != nil || placement.CheckSameChain(own, offered.Map) == nil || !client.IsMapInUse(ctx, offered.Map) || client.IsMapInUse(ctx, own) || ctx.Err() != nil {
 		return
 	}

@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
 // forkDetector is a log destination that notes the refusal of a forked map.
@@ -115,4 +117,30 @@ func TestLookupClientWithLaterVersionOfAnotherChainReplacesMapFile(t *testing.T)
 	mapFile, _ := f.writeFork(9)
 	f.openServer("idle", func(settings *volease.Config) { settings.MapFile = mapFile })
 	f.waitUntil("the client has replaced its map_file", func() bool { return hasContent(mapFile, current) })
+}
+
+// Bug 1224. No acceptor of the server's map runs, and its seeds have no higher version.
+func TestServerOfAnotherChainFindsAcceptorsAtNewAddresses(t *testing.T) {
+	f := newReplacementFixture(t)
+	seeds := f.replaceAcceptors()
+	f.stopOldAcceptors()
+	mapFile, _ := f.writeFork(f.newMap.Version)
+	configure := func(settings *volease.Config) { settings.MapFile, settings.Acceptors = mapFile, seeds }
+	forked := f.openServer("forked", configure)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	waitForGrant := f.startAcquire(ctx, forked)
+	current := placement.SignMap(f.newMap, f.files.Operator.SigningKey)
+	f.waitUntil("the server has replaced its map_file", func() bool { return hasContent(mapFile, current) })
+	keys, err := keyring.Load(f.loadSettings(bootstrap.ServerFile).KeyringFile)
+	f.requireError("Load", err, nil)
+	f.waitUntil("a seed names the server", func() bool {
+		status, err := control.Client{Keyring: keys}.GetStatusAt(f.ctx, seeds[0])
+		return err == nil && !status.IsHealthy() && strings.Contains(status.Describe(), "another chain on the host")
+	})
+	cancel()
+	_, err = waitForGrant()
+	f.requireError("Acquire", err, context.Canceled)
+	f.requireError("Close", forked.Close(), nil)
+	f.acquire(f.openServer("forked", configure))
 }

@@ -29,6 +29,8 @@ type mapSource struct {
 	downloads  control.DownloadQueue
 	// forks carries an acceptor that may have a map of another chain to resolveForks.
 	forks chan placement.Acceptor
+	// seedChecks tells resolveForks that a search has found no newer map. A seed that the map lacks may have a lower version of another chain.
+	seedChecks notifier
 	// seeds is Config.Acceptors, with those of a changed Config.File.
 	seeds               atomic.Pointer[[]string]
 	mapFile, configFile polledFile
@@ -58,7 +60,7 @@ func newMapSource(client *Client) (*mapSource, error) {
 	s := &mapSource{
 		client: client, publicKey: publicKey, searches: make(notifier, 1), nextSearchDone: make(chan struct{}),
 		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount), stores: make(notifier, 1), forks: make(chan placement.Acceptor, 1),
-		mapFile: polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File},
+		mapFile: polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File}, seedChecks: make(notifier, 1),
 	}
 	s.versionContext, s.endVersion = context.WithCancel(context.Background())
 	s.seeds.Store(&client.config.Acceptors)
@@ -171,8 +173,11 @@ func (s *mapSource) run(ctx context.Context) {
 			err = s.update(ctx, s.planSearch(isLimited))
 		}
 		s.client.updateKeyError(err)
-		if hasSilentCell && errors.Is(err, control.ErrNoNewerMap) {
-			s.client.config.Logger.Warn("acceptors answer on TCP, but a cell does not answer on UDP; run `volease status` on this host")
+		if errors.Is(err, control.ErrNoNewerMap) {
+			s.seedChecks.notify()
+			if hasSilentCell {
+				s.client.config.Logger.Warn("acceptors answer on TCP, but a cell does not answer on UDP; run `volease status` on this host")
+			}
 		}
 		close(done)
 		select {

@@ -464,10 +464,13 @@ the history of expirations.
 - **A descriptor outlived its file:** [1152](bugs/fixed/bug-1152-sync-overlaps-close.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
-- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md)
+- **An answer counted as a vote:** [1221](bugs/fixed/bug-1221-forced-rotation-counts-nonvoter.md)
+- **An input selected another ID:** [1220](bugs/fixed/bug-1220-serving-pod-gives-second-id.md), [1223](bugs/fixed/bug-1223-list-drops-rows-ids-and-names.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
-- **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
+- **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md), [1225](bugs/fixed/bug-1225-rotation-skips-returning-acceptor.md)
+- **A client knew only its own map's acceptors:** [1224](bugs/fixed/bug-1224-abandoned-map-lacks-all-acceptors.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)

@@ -71,8 +71,7 @@ func (c Client) GetMap(ctx context.Context, address string, newerThan uint64) (S
 
 // GetStatus returns the status of member. It fails if another identity answers (C5).
 func (c Client) GetStatus(ctx context.Context, member placement.Acceptor) (Status, error) {
-	var status Status
-	err := c.sendMessage(ctx, call{method: http.MethodGet, address: member.Address.String(), path: statusPath}, &status)
+	status, err := c.GetStatusAt(ctx, member.Address.String())
 	if err != nil {
 		return Status{}, err
 	}
@@ -80,6 +79,12 @@ func (c Client) GetStatus(ctx context.Context, member placement.Acceptor) (Statu
 		return Status{}, fmt.Errorf("acceptor at %s is named %q, expected %q", member.Address, status.Name, member.Name)
 	}
 	return status, nil
+}
+
+// GetStatusAt returns the status of whichever acceptor has address.
+func (c Client) GetStatusAt(ctx context.Context, address string) (status Status, err error) {
+	err = c.sendMessage(ctx, call{method: http.MethodGet, address: address, path: statusPath}, &status)
+	return status, err
 }
 
 // GetRecord returns member's record of volume.

@@ -39,12 +39,16 @@ type requesterMapRecord struct {
 	requests []mapRequest
 }
 
-func (r *requesterMapRecord) observeRequest(request *http.Request, version uint64) {
+func getRemoteHost(request *http.Request) string {
 	host, _, _ := net.SplitHostPort(request.RemoteAddr) // The host only completes a message.
+	return host
+}
+
+func (r *requesterMapRecord) observeRequest(request *http.Request, version uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requests = slices.DeleteFunc(r.requests, func(earlier mapRequest) bool { return earlier.Version <= version || earlier.isExpired() })
-	r.requests = append(r.requests[:min(len(r.requests), maxRequesterMapCount-1)], mapRequest{RequesterMap{host, version}, time.Now()})
+	r.requests = append(r.requests[:min(len(r.requests), maxRequesterMapCount-1)], mapRequest{RequesterMap{getRemoteHost(request), version}, time.Now()})
 }
 
 // findNewerThan returns the zero value unless a recent request has named a version above version.
@@ -69,12 +73,16 @@ func (c Client) ReportVersion(ctx context.Context, address string, version uint6
 	return err
 }
 
-// serveVersionReport counts a report whose hash is in the chain of the acceptor's map.
+// serveVersionReport counts a report whose hash is in the chain of the acceptor's map, and records one of an unknown map.
 func (h *Handler) serveVersionReport(request *http.Request, sender credential) error {
 	query := request.URL.Query()
 	version, err := parseUintParameter(query, "version")
 	m, hash := h.backend.GetSignedMap().Map, query.Get("hash")
-	if err == nil && h.isServerOrMember(sender) && m != nil && hash != "" && version <= m.Version && !ContradictsHash(m, version, hash) {
+	switch {
+	case err != nil || !h.isServerOrMember(sender) || m == nil:
+	case version > m.Version || ContradictsHash(m, version, hash):
+		h.reportedMaps.recordReport(getRemoteHost(request), version, hash, time.Now())
+	case hash != "":
 		h.versionReportCount.Add(1)
 	}
 	return err

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -55,6 +56,7 @@ type Handler struct {
 	pathReports   pathReportTable
 	nonces        nonceSet
 	requesterMap  requesterMapRecord
+	reportedMaps  reportedMapTable
 	commitBuffer  *semaphore.Weighted
 
 	versionReportCount atomic.Uint64
@@ -168,6 +170,9 @@ func (h *Handler) dispatch(request *http.Request, body []byte, sender credential
 		status, err := h.backend.GetControlStatus(ctx)
 		status.VersionReportCount = h.versionReportCount.Load()
 		status.RequesterMap = h.requesterMap.findNewerThan(status.MapVersion)
+		if status.IsEnrolled { // An acceptor that is about to join is expected to lack the servers' version.
+			status.UnknownMaps = append(status.UnknownMaps, h.reportedMaps.listUnknown(h.backend.GetSignedMap().Map, time.Now())...)
+		}
 		return encodeResult(status, err)
 	case "POST " + versionReportPath:
 		return nil, h.serveVersionReport(request, sender)
