@@ -146,6 +146,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
 - **A server has only two flows to a member:** [1241](bugs/open/bug-1241-dead-path-takes-both-ports.md)
 - **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
+- **Renewals do not test the data path:** [1304](bugs/open/bug-1304-primary-that-renews-without-data-path.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -411,6 +412,9 @@ the history of expirations.
   [811](bugs/fixed/bug-811-snapshot-between-pieces.md), [902](bugs/fixed/bug-902-rollback-within-term-overwrites-witness.md),
   [1020](bugs/fixed/bug-1020-addition-fails-beside-other-change.md), [1021](bugs/fixed/bug-1021-distant-copy-is-not-resynchronized.md),
   [1022](bugs/fixed/bug-1022-repeated-addition-drops-silent-copy.md)
+- **The store took the wrong server for the failed one, or waited for a lost one:** [1300](bugs/fixed/bug-1300-primary-that-only-transmits.md),
+  [1301](bugs/fixed/bug-1301-outdated-placement-in-connector.md), [1302](bugs/fixed/bug-1302-unreachable-successor.md),
+  [1303](bugs/fixed/bug-1303-removal-waits-for-second-lost-server.md)
 - **The check for a rollback missed a state, or took another fault for one:**
   [1024](bugs/fixed/bug-1024-interrupted-first-write-hides-rollback.md), [1025](bugs/fixed/bug-1025-snapshot-before-first-write.md),
   [1026](bugs/fixed/bug-1026-outdated-counter-sector.md), [1027](bugs/fixed/bug-1027-written-zeros-get-no-tag.md),
@@ -466,10 +470,13 @@ the history of expirations.
 - **A descriptor outlived its file:** [1152](bugs/fixed/bug-1152-sync-overlaps-close.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
-- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md)
+- **An answer counted as a vote:** [1221](bugs/fixed/bug-1221-forced-rotation-counts-nonvoter.md)
+- **An input selected another ID:** [1220](bugs/fixed/bug-1220-serving-pod-gives-second-id.md), [1223](bugs/fixed/bug-1223-list-drops-rows-ids-and-names.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
-- **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md)
+- **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md), [1225](bugs/fixed/bug-1225-rotation-skips-returning-acceptor.md)
+- **A client knew only its own map's acceptors:** [1224](bugs/fixed/bug-1224-abandoned-map-lacks-all-acceptors.md)
 - **A bounded search always asked the same nodes:** [989](bugs/fixed/bug-989-limited-search-ends-in-hung-pod.md), [1000](bugs/fixed/bug-1000-limited-search-ends-at-dead-pod.md)
 - **A rule for overload also acted without one:** [951](bugs/fixed/bug-951-lookups-postpone-session-timeout.md),
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
