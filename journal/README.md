@@ -147,6 +147,9 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A server has only two flows to a member:** [1241](bugs/open/bug-1241-dead-path-takes-both-ports.md)
 - **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
 - **Renewals do not test the data path:** [1304](bugs/open/bug-1304-primary-that-renews-without-data-path.md)
+- **The agent cannot ask for a fresh reply of the cell:** [1320](bugs/open/bug-1320-agent-that-only-transmits.md)
+- **A lookup names only the holder:** [1322](bugs/open/bug-1322-connector-knows-no-server.md)
+- **A listed host does not identify its processes:** [1321](bugs/open/bug-1321-forced-rotation-cuts-off-listed-node.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),

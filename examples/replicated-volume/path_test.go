@@ -16,6 +16,7 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/connector"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
@@ -116,6 +117,23 @@ func TestVolumeMovesToOnlyReachableCopy(t *testing.T) {
 	}
 	h.writeValue("two", 0)
 	h.requireValue("two", 0)
+}
+
+// Bug 1322. A handover after a report takes about 4 s.
+func TestNewConnectorReportsUnreachablePrimary(t *testing.T) {
+	f := startTestFleet(t, 2)
+	operator := f.createVolume(t, "volume", f.addresses...)
+	h := f.startVMHost(t, operator.volume)
+	h.unreachableServers.Store(f.addresses[0], true)
+	restarted := connector.New(h.volume.Leases, h.volume.Transport, h.volume.ID)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err := restarted.Attach(ctx)
+	testenv.ExpectFailure(t, 1322, err)
+
+	f.runCommand(operator.volume, "transfer", f.addresses[1])
+	_, err = restarted.Attach(newContext(t))
+	requireNoError(t, err)
 }
 
 // Bug 1304. A handover after a report takes about 4 s.

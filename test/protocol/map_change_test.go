@@ -17,11 +17,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// changeCellOnLongPath replaces two of three members under a holder at the longest promised delay. It returns an
-// error if the term ends.
-func changeCellOnLongPath(t *testing.T, duration time.Duration) error {
+// changeCellOnLongPath replaces two of three members under a holder with delay each way, changeDelay after its Acquire, or
+// at its grant if changeDelay is 0. It returns an error if the term ends.
+func changeCellOnLongPath(t *testing.T, duration, delay, changeDelay time.Duration) error {
 	t.Helper()
-	const delay = 50 * time.Millisecond
 	c := &cell{Testbed: testbed.New(t, 5, placement.Timing{LeaseDuration: duration}), t: t}
 	members := c.Map.Cells[0].Members
 	setMembers := func(current, next []placement.MemberID) {
@@ -37,7 +36,10 @@ func changeCellOnLongPath(t *testing.T, duration time.Duration) error {
 	})
 	c.delayLinks(c.a, delay)
 	holder := c.a.Acquire(volume)
-	c.RunFor(grantTimeout + duration)
+	if changeDelay == 0 {
+		c.RunUntilTrue("a holds", 2*grantTimeout, holder.IsHeld)
+	}
+	c.RunFor(changeDelay)
 	c.requireHeld(holder)
 	setMembers(members[:3], members[2:])
 	c.RunFor(2 * duration)
@@ -50,13 +52,27 @@ func changeCellOnLongPath(t *testing.T, duration time.Duration) error {
 }
 
 func TestChangeOfCellOnLongPathKeepsLease(t *testing.T) {
+	const delay = 50 * time.Millisecond
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
 		for _, duration := range []time.Duration{time.Second, leaseDuration} {
-			if err := changeCellOnLongPath(t, duration); err != nil {
+			if err := changeCellOnLongPath(t, duration, delay, grantTimeout+duration); err != nil {
 				t.Error(err)
 			}
 		}
-		testenv.ExpectFailure(t, 106, changeCellOnLongPath(t, placement.MinLeaseDuration))
+		testenv.ExpectFailure(t, 106, changeCellOnLongPath(t, placement.MinLeaseDuration, delay, grantTimeout+placement.MinLeaseDuration))
+	})
+}
+
+func TestChangeOfCellOnLongestPathKeepsNewTerm(t *testing.T) {
+	const maxDelay = 250 * time.Millisecond
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		if err := changeCellOnLongPath(t, leaseDuration, maxDelay, grantTimeout+leaseDuration); err != nil {
+			t.Error("renewed term:", err)
+		}
+		if err := changeCellOnLongPath(t, leaseDuration, 200*time.Millisecond, 0); err != nil {
+			t.Error("shorter path:", err)
+		}
+		testenv.ExpectFailure(t, 106, changeCellOnLongPath(t, leaseDuration, maxDelay, 0))
 	})
 }
 

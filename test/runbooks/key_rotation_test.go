@@ -1,12 +1,14 @@
 package runbooks
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
@@ -225,6 +227,25 @@ func TestKeyRotationFindsListedServerWithStaleKeyFile(t *testing.T) {
 		t.Fatalf("v1 sends with key %d, which s2 lacks", id)
 	}
 	l.requireNoLeaseLost()
+}
+
+// The process of s2 reads a members' keyring that the rotation does not edit, and the listed host "copy" has the edited one.
+func TestForcedKeyRotationFindsListedServerWithStaleMembersKeyring(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runScript(`mkdir hosts/copy; for host in s2 copy; do cp cluster/keyring.yaml hosts/$host/credential.yaml; done`)
+	server := f.openClient("s2", "server.yaml", "p0/r0", nil)
+	id, err := server.GenerateVolumeID("volume", []string{"p0/r0"})
+	requireNoError(t, err)
+	lease, err := server.Acquire(t.Context(), id)
+	requireNoError(t, err)
+	code := f.startVolease("key", "rotate", "--force", "--wait", "0s", "p0r0", "p0r1", "p0r2", "copy").WaitForExit(commandTimeout)
+	select {
+	case <-lease.Done():
+		err = fmt.Errorf("the rotation exited with code %d, and the lease of a listed server has ended: %w", code, lease.Err())
+	case <-time.After(2 * testTiming.LeaseDuration):
+	}
+	testenv.ExpectFailure(t, 1321, err)
 }
 
 // Seven refused attempts have filled the files of the listed hosts. v1 still sends with key 1.

@@ -7,4 +7,4 @@
 - **Test:** `TestKeyRotationFindsListedServerWithStaleKeyFile`.
 - **Cost:** A process with a stolen copy of a listed server's credential stops the rotation, until that server is denied or omitted.
   `--force` still cuts off a listed node without the key that the probe cannot identify: a lookup client, a server with the members' keyring, or one that does not
-  answer the admin host on UDP.
+  answer the admin host on UDP ([bug 1321](../open/bug-1321-forced-rotation-cuts-off-listed-node.md)).

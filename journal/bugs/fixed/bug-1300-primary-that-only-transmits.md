@@ -7,5 +7,5 @@
   The stored state is then that of a crash between steps 2 and 3 of an advance. The check follows the update of the members, so it also covers an advance that meant to keep the secondary.
 - **On real processes:** Frozen volumes of 4 under write load, before and after, in three alternating runs: 4, 1 and 3 against 0 with a failover timeout of 1 s, and 3, 2 and 2 against 0 without fast failover.
 - **Cost:** One round trip to the cell in each advance that adds or removes a copy. On loopback, the write after the kill of a secondary took 11.2, 14.4 and 13.2 ms, against 11.0, 14.6 and 14.0 ms. No format or message has changed.
-- **Limit:** A store that calls `PublishGeneration` itself must make that call too, and the agent has no such call.
+- **Limit:** A store that calls `PublishGeneration` itself must make that call too, and the agent has no such call ([bug 1320](../open/bug-1320-agent-that-only-transmits.md)).
 - **Test:** `TestPrimaryThatOnlyTransmitsLeavesSecondaryCurrent`.

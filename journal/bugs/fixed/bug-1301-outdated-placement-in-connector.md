@@ -6,5 +6,5 @@
 - **Fix:** The response to each read and write has the placement. For idle volumes, `Connector.FollowPlacement` asks the known servers every 10 s.
 - **On real processes:** The write completed after 4.5, 4.9 and 5.1 s.
 - **Cost:** About 130 bytes in each response, and one call per copy every 10 s.
-- **Limit:** An idle connector misses the change if all servers that it knows fail or lose their copies within those 10 s. The placement of `serve` has no version, and still needs a session.
+- **Limit:** An idle connector misses the change if all servers that it knows fail or lose their copies within those 10 s ([bug 1322](../open/bug-1322-connector-knows-no-server.md)). The placement of `serve` has no version, and still needs a session.
 - **Test:** `TestFailedPathIsReportedThroughAddedCopy` in the example.

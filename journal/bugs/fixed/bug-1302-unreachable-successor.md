@@ -7,5 +7,5 @@
 - **Fix:** A request that has waited for 2 s asks the volume's servers for a lookup. A server that forwards a report names itself, and the primary prefers it as the successor.
 - **On real processes:** In three runs each, the write completed after 6.5 to 7.3 s (a), 5.2 to 6.1 s (b) and 5.2 to 5.9 s (c).
 - **Cost:** One lookup per copy every 2 s while a request waits. Servers of `d0ca6e42` refuse the new call and ignore the name.
-- **Limit:** A connector that starts while it cannot reach the primary knows no server, and waits. A report that reaches the primary directly names no successor.
+- **Limit:** A connector that starts while it cannot reach the primary knows no server, and waits ([bug 1322](../open/bug-1322-connector-knows-no-server.md)). A report that reaches the primary directly names no successor.
 - **Test:** `TestVolumeReturnsFromPrimaryThatLookupsMiss` and `TestVolumeMovesToOnlyReachableCopy` in the example.

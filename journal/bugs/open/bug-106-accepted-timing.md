@@ -30,3 +30,15 @@ shorter fetches and the notification are changes of that model. The sessions and
 
 None was kept. The only one that suffices needs heartbeats from every server to every acceptor, and a signed map in datagrams. The grace period still loses terms,
 and its prototype is unsafe: the drain (M4) must count from the end of that period, or two holders can overlap.
+
+## Still open: a new term of a 10 s lease, above 200 ms each way
+
+An independent tester (a model) ran `map apply` and `volume move` during handovers, with 240 to 245 ms each way. Three runs on real processes lost 5, 3 and 1 terms,
+`d0ca6e42` lost 1, and a run without changes none of 1,507. `TestChangeOfCellOnLongestPathKeepsNewTerm` marks it.
+
+The cause is the same `5r`. A first grant is at most 3.5 s (R7), and the two round trips of the attempt are part of it. In the testbed, at 240 ms, the term had 2.42 s left at its grant.
+A cell that changed in its first 250 ms refused the first renewal after 0.49 s. The map arrived and the sessions began at 1.45 s, and two more round trips ended just after the deadline.
+No term was lost if the change came 0.5 to 4.75 s after the grant, or at 50 to 200 ms each way.
+
+No fix was tried. A longer first grant lets a crashed proposer block the volume for longer ([bug 59](bug-59-short-first-grant.md)).
+One of the tester's nine terms was 11.6 s old, and never had more than 2.3 s left. It probably shared a group with a failed attempt (R7), which was not reproduced.

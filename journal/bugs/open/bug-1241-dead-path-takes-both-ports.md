@@ -4,8 +4,10 @@
 - **How it shows:** In one of eight histories with one dead path of eight, a server lost 16 terms. Its renewal port was cut off from 6 acceptors, and its acquisition port from 12.
   In the testbed, the renewal port was dead to all members, and each reply flow with a probability of 1/8. A change of the cell then ended terms in 3 of 80 runs with fast failover, and in none with plain leases.
   In the traced run, the monitor and two more members were unreachable, and a new member got the terms only after the lapse (F7), as in [bug 518](bug-518-failover-coincidences.md).
+  An independent tester (a model) showed it with plain 10 s leases and no change of the map. One dead path of 4 ended 32 terms in 6 of 10 faults of 12 s, and each affected server
+  had both flows dead at 3 or 4 acceptors. With 8 paths, 21 faults ended none. `d0ca6e42` has it too.
 - **Cause:** A server has two flows to each member for leases, with fixed ports. If the path takes both, that member is cut off. With an independent hash and 8 paths, that
-  is calculated to affect 5.5% of the members, and a majority of five in 0.15% of the cells. A hash that ignores the destination raises the latter to about 1.6%.
+  is calculated to affect 5.5% of the members, and a majority of five in 0.15% of the cells. That is 5% with 4 paths, and 0.003% with 16. A hash that ignores the destination raises the 0.15% to about 1.6%.
 - **Why it stays:** The lookup port as a third flow would only lower the probability. A fix needs a new source port or flow label after losses, but acceptors
   derive a server's address from its source port. Neither has been built.
 - **Test:** `TestDeadPathOfBothLeasePortsEndsNoTerm`, which is expected to fail.

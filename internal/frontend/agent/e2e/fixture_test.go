@@ -303,6 +303,12 @@ func signalProcessGroup(t testing.TB, process *testenv.Process, signal syscall.S
 // a socket filter drops all input, and shutdown(2) makes all output fail.
 func cutNetwork(t testing.TB, process *testenv.Process) {
 	t.Helper()
+	dropUDPInput(t, process, true)
+}
+
+// dropUDPInput is cutNetwork, but leaves the output intact unless stopsOutput is set.
+func dropUDPInput(t testing.TB, process *testenv.Process, stopsOutput bool) {
+	t.Helper()
 	pidfd, err := unix.PidfdOpen(process.PID(), 0)
 	requireNoError(t, err)
 	defer os.NewFile(uintptr(pidfd), "pidfd").Close()
@@ -319,7 +325,9 @@ func cutNetwork(t testing.TB, process *testenv.Process) {
 		requireNoError(t, err)
 		if protocol, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_PROTOCOL); protocol == unix.IPPROTO_UDP {
 			requireNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
-			_ = unix.Shutdown(descriptor, unix.SHUT_WR) // It takes effect although it returns ENOTCONN.
+			if stopsOutput {
+				_ = unix.Shutdown(descriptor, unix.SHUT_WR) // It takes effect although it returns ENOTCONN.
+			}
 			socketCount++
 		}
 		requireNoError(t, unix.Close(descriptor))

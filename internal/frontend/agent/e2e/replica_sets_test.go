@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -92,6 +94,55 @@ func TestUpdatedStandbySurvivesPublicationAndTakesOver(t *testing.T) {
 	}
 	a.Kill()
 	expectLease(t, b.waitForDecision(t, standby), stateHeld, 0)
+}
+
+// removeSecondaryWithoutInput advances the generation twice, and the primary's agent stops receiving in between. With usesProbe, each
+// publication needs the grant of a spare volume first. It returns an error unless the secondary, which has the first, takes over.
+func removeSecondaryWithoutInput(t *testing.T, usesProbe bool) error {
+	t.Helper()
+	c := startCluster(t, 6*time.Second)
+	a, b := c.startAgent(t, "a"), c.startAgent(t, "b")
+	volume, spareVolume := c.createVolume(t), c.createVolume(t)
+	held := a.answerUntilDecided(t, a.acquireAsReplica(t, volume, &voleasev1.Replica{OtherCopyIds: []string{"b"}}), map[string]*voleasev1.Generation{"b": {}})
+	expectLease(t, held, stateHeld, 0)
+	publishGeneration := func(generation *voleasev1.Generation) bool {
+		if usesProbe {
+			probe := a.acquireLease(t, spareVolume, false)
+			if probe.State != stateHeld {
+				return false
+			}
+			_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{probe.LeaseId}})
+			requireNoError(t, err)
+		}
+		response, err := a.PublishGeneration(newContext(t), &voleasev1.PublishGenerationRequest{LeaseIds: []uint64{held.LeaseId}, Generations: []*voleasev1.Generation{generation}})
+		requireNoError(t, err)
+		return response.Leases[0].GenerationPublished
+	}
+	shared := &voleasev1.Generation{Token: held.Token, Sequence: 1}
+	if !publishGeneration(shared) {
+		t.Fatal("the first generation was not published")
+	}
+	dropUDPInput(t, a.Process, false)
+	if publishGeneration(&voleasev1.Generation{Token: held.Token, Sequence: 2}) {
+		t.Fatal("an agent without input has reported generation_published")
+	}
+	a.Kill()
+	if lease := b.waitForDecision(t, b.acquireAsReplica(t, volume, &voleasev1.Replica{Generation: shared, OtherCopyIds: []string{"a"}})); lease.State != stateHeld {
+		return fmt.Errorf("the secondary has every acknowledged write and got {%v}, expected a grant", lease)
+	}
+	return nil
+}
+
+func TestAgentThatOnlyTransmitsLeavesSecondaryCurrent(t *testing.T) {
+	t.Parallel()
+	t.Run("steps of the guide", func(t *testing.T) {
+		t.Parallel()
+		testenv.ExpectFailure(t, 1320, removeSecondaryWithoutInput(t, false))
+	})
+	t.Run("workaround", func(t *testing.T) {
+		t.Parallel()
+		requireNoError(t, removeSecondaryWithoutInput(t, true))
+	})
 }
 
 func TestExplainNamesStaleCopy(t *testing.T) {
