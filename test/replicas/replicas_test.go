@@ -42,7 +42,7 @@ func TestNoAcknowledgedWriteIsLost(t *testing.T) {
 func TestWritesAreLostWithoutGenerations(t *testing.T) {
 	runInNamespace(t, []mutation.Edit{
 		{File: "replica/candidacy.go", Old: ", volease.WithReplica(replica))", New: ")"},
-		{File: "replica/advance.go", Old: "t.lease.PublishGeneration(ctx, stored.Generation)", New: "ctx.Err()"},
+		{File: "replica/advance.go", Old: "t.publishSet(ctx, stored.replicaSet)", New: "ctx.Err()"},
 	}, func(d *deployment) {
 		d.startPair()
 		err := d.runFaults(faultKinds)
