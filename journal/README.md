@@ -473,7 +473,7 @@ the history of expirations.
 - **A descriptor outlived its file:** [1152](bugs/fixed/bug-1152-sync-overlaps-close.md)
 - **No call canceled a deletion:** [988](bugs/fixed/bug-988-kept-volume-loses-generation.md)
 - **One sample could not tell two states apart:** [928](bugs/fixed/bug-928-new-holder-shows-as-awaiting-copy.md)
-- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md)
+- **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md), [1350](bugs/fixed/bug-1350-forced-rotation-keeps-copied-credential.md)
 - **An answer counted as a vote:** [1221](bugs/fixed/bug-1221-forced-rotation-counts-nonvoter.md)
 - **An input selected another ID:** [1220](bugs/fixed/bug-1220-serving-pod-gives-second-id.md), [1223](bugs/fixed/bug-1223-list-drops-rows-ids-and-names.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),

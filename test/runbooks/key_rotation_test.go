@@ -229,6 +229,28 @@ func TestKeyRotationFindsListedServerWithStaleKeyFile(t *testing.T) {
 	l.requireNoLeaseLost()
 }
 
+// Bug 1350. The host "copy" is not listed, and its process has the name of the listed s2.
+func TestForcedKeyRotationRevokesCopyOfListedCredential(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	l := f.startLoad("p0/r0")
+	f.runScript(`cp -r hosts/s2 hosts/copy; sed -i s,hosts/s2,hosts/copy, hosts/copy/server.yaml`)
+	server := f.openClient("s2", "../copy/server.yaml", "p0/r0", nil)
+	id, err := server.GenerateVolumeID("volume", []string{"p0/r0"})
+	requireNoError(t, err)
+	lease, err := server.Acquire(t.Context(), id)
+	requireNoError(t, err)
+	hosts := []string{"p0r0", "p0r1", "p0r2", "s1", "s2", "v1"}
+	f.runVolease(1, "the servers s2 do not accept the new key", append([]string{"key", "rotate", "--wait", "0s"}, hosts...)...)
+	f.runVolease(0, "", append([]string{"key", "rotate", "--force"}, hosts...)...)
+	select {
+	case <-lease.Done():
+	case <-time.After(commandTimeout):
+		t.Fatal("the process with the revoked copy keeps its lease")
+	}
+	l.requireNoLeaseLost()
+}
+
 // The process of s2 reads a members' keyring that the rotation does not edit, and the listed host "copy" has the edited one.
 func TestForcedKeyRotationFindsListedServerWithStaleMembersKeyring(t *testing.T) {
 	t.Parallel()

@@ -179,10 +179,14 @@ func (r *RotationRun) checkKeyIsAccepted(ctx context.Context, survey control.Sur
 		return err
 	}
 	// An edited file is no evidence: a process may read a copy or a bind mount of the replaced inode, or lack the permission.
-	pendingNames, err := control.Client{Keyring: r.NewKeyring}.SelectServersWithoutKey(ctx, survey, serverNames, r.currentKeyring)
+	readyNames, pendingNames, err := control.Client{Keyring: r.NewKeyring}.ProbeServerKeys(ctx, survey, serverNames, r.currentKeyring)
+	if r.IsForced { // If the listed process has the key, another with its name uses the copy of its credential that is being revoked.
+		pendingNames = slices.DeleteFunc(pendingNames, func(name string) bool { return slices.Contains(readyNames, name) })
+	}
 	if len(pendingNames) > 0 {
 		return fmt.Errorf("the servers %s do not accept the new key; list their hosts, read their logs, "+
-			"and check that they read the key file itself, not a copy or a bind mount of it; --force cuts off a server only if no listed host has its credential",
+			"and check that they read the key file itself, not a copy or a bind mount of it; --force cuts off a process only if no listed host has its credential, "+
+			"or another process with its name accepts the key",
 			control.JoinLimited(pendingNames))
 	}
 	return err

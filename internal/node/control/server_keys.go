@@ -10,9 +10,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
-// SelectServersWithoutKey returns those of names with a process that answers this host under the primary key of previous, but not
-// under that of c.Keyring. Both are members' keyrings. It reads the processes from the acceptors of survey.
-func (c Client) SelectServersWithoutKey(ctx context.Context, survey Survey, names []string, previous *keyring.Keyring) (selected []string, err error) {
+// ProbeServerKeys returns those of names with a process that answers this host under the primary key of c.Keyring, and those with a process
+// that answers only under that of previous. Both are members' keyrings. It reads the processes from the acceptors of survey.
+func (c Client) ProbeServerKeys(ctx context.Context, survey Survey, names []string, previous *keyring.Keyring) (withKey, withoutKey []string, err error) {
 	namesByContact := map[wire.Contact]string{}
 	for _, census := range c.fetchCensuses(ctx, survey.Statuses) {
 		for _, name := range names {
@@ -24,20 +24,24 @@ func (c Client) SelectServersWithoutKey(ctx context.Context, survey Survey, name
 		}
 	}
 	contacts := slices.Collect(maps.Keys(namesByContact))
-	results := CallEach(contacts, func(server wire.Contact) (lacksKey bool, err error) {
-		if hasAnswered, err := probeServer(ctx, c.Keyring, server); hasAnswered || err != nil {
-			return false, err
+	type answers struct{ hasCurrent, hasOnlyPrevious bool }
+	results := CallEach(contacts, func(server wire.Contact) (result answers, err error) {
+		if result.hasCurrent, err = probeServer(ctx, c.Keyring, server); !result.hasCurrent && err == nil {
+			result.hasOnlyPrevious, err = probeServer(ctx, previous, server)
 		}
-		return probeServer(ctx, previous, server)
+		return result, err
 	})
 	for index, result := range results {
-		if result.Err != nil {
-			return nil, result.Err
-		} else if result.Value {
-			selected = append(selected, namesByContact[contacts[index]])
+		switch name := namesByContact[contacts[index]]; {
+		case result.Err != nil:
+			return nil, nil, result.Err
+		case result.Value.hasCurrent:
+			withKey = append(withKey, name)
+		case result.Value.hasOnlyPrevious:
+			withoutKey = append(withoutKey, name)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(selected))), nil
+	return withKey, slices.Compact(slices.Sorted(slices.Values(withoutKey))), nil
 }
 
 func probeServer(ctx context.Context, keys *keyring.Keyring, server wire.Contact) (hasAnswered bool, err error) {
