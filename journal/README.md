@@ -150,6 +150,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **The agent cannot ask for a fresh reply of the cell:** [1320](bugs/open/bug-1320-agent-that-only-transmits.md)
 - **A lookup names only the holder:** [1322](bugs/open/bug-1322-connector-knows-no-server.md)
 - **A listed host does not identify its processes:** [1321](bugs/open/bug-1321-forced-rotation-cuts-off-listed-node.md)
+- **A silent server cannot be told from a stopped one:** [1341](bugs/open/bug-1341-deletion-during-pause.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
@@ -476,6 +477,7 @@ the history of expirations.
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md)
 - **An answer counted as a vote:** [1221](bugs/fixed/bug-1221-forced-rotation-counts-nonvoter.md)
 - **An input selected another ID:** [1220](bugs/fixed/bug-1220-serving-pod-gives-second-id.md), [1223](bugs/fixed/bug-1223-list-drops-rows-ids-and-names.md)
+- **A refusal was wider than the ambiguity:** [1340](bugs/fixed/bug-1340-list-refuses-unambiguous-rows.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md), [1225](bugs/fixed/bug-1225-rotation-skips-returning-acceptor.md)

@@ -12,6 +12,7 @@ var (
 	idPatterns       = []string{`^(volume|volease|lease)ids?$`, `^ids?$`}
 	namePatterns     = []string{`^(volume|vol|disk)name$`, `^name$`, `^(volume|vol|disk)s?$`, `^(volume|vol|disk)id$`}
 	locationPatterns = []string{`^((primary|secondary|standby)?(replica|location|rack)s?([0-9]*|[a-c]))+$`, `^replica`}
+	volumePatterns   = []string{`^(volume|vol|disk|volease|lease)s?(id|uuid)?s?$`}
 )
 
 // header has the indexes of a list's known columns.
@@ -20,6 +21,8 @@ type header struct {
 	// namesVolumeID is true if the heading of idColumns is more specific than "id".
 	namesVolumeID                           bool
 	idColumns, nameColumns, locationColumns []int
+	// volumeColumns have a heading such as "volume" or "lease", under which an ID is that of the row's own volume.
+	volumeColumns []int
 	// columnCount omits the columns after the last heading.
 	columnCount int
 }
@@ -38,6 +41,7 @@ func parseHeader(fields []string) *header {
 	h.namesVolumeID = findColumns(headings, idPatterns[:1]) != nil
 	h.nameColumns = findColumns(headings, namePatterns)
 	h.locationColumns = findColumns(headings, locationPatterns)
+	h.volumeColumns = findColumns(headings, volumePatterns)
 	if h.idColumns == nil && h.nameColumns == nil {
 		return nil
 	}

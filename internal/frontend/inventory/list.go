@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 // maxTitleRowCount limits the rows with content above a header.
 const maxTitleRowCount = 10
+
+// hashValuePattern matches the cells that are no comment although they start with "#": a number, or a spreadsheet's error such as "#REF!".
+var hashValuePattern = regexp.MustCompile(`^#([0-9]+|N/A|[A-Z/0]+[!?])$`)
 
 // List is a list of volumes: one ID per line, or a table as a spreadsheet saves it.
 type List struct {
@@ -141,7 +145,8 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 	if isFirstRow {
 		r.delimiter = r.detectDelimiter()
 	}
-	if idText := r.findLeadingID(); idText != "" {
+	idText, needsFields := r.findLeadingID()
+	if idText != "" && !needsFields {
 		r.idColumn = 0
 		return entry{position: r.position, idText: idText}, true, nil
 	}
@@ -158,6 +163,9 @@ func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
 		r.delimiter = r.detectDelimiter()
 	}
 	fields, err := r.parseFields(r.delimiter)
+	if err != nil && idText != "" {
+		fields, err = r.splitBeforeQuote(), nil // The text after a leading ID need not be valid CSV.
+	}
 	if err != nil || cmp.Or(fields...) == "" || r.header != nil && slices.Equal(fields, r.header.fields) {
 		return entry{}, false, err
 	}
@@ -180,20 +188,29 @@ func (r *listReader) isHeaderBelowTitle() bool {
 	return h != nil && h.columnCount > 1 && (h.locationColumns != nil || h.idColumns != nil) && !slices.ContainsFunc(fields, hasID)
 }
 
-// findLeadingID returns the ID of a row whose other fields need no parsing, or "".
-func (r *listReader) findLeadingID() string {
+// splitBeforeQuote returns the first field, and the further ones that end before the row's first quote.
+func (r *listReader) splitBeforeQuote() []string {
+	text, _, _ := strings.Cut(r.text, `"`)
+	fields := strings.Split(text, string(r.delimiter))
+	for index, field := range fields {
+		fields[index] = strings.TrimSpace(field)
+	}
+	return fields[:max(1, len(fields)-1)]
+}
+
+// findLeadingID returns the ID that starts a row of one line, or "". needsFields is true if the row can have another name or a second ID.
+func (r *listReader) findLeadingID() (idText string, needsFields bool) {
 	if r.idColumn > 0 || r.idColumn < 0 && r.header != nil {
-		return ""
+		return "", true
 	}
 	idText, rest := placement.CutVolumeID(r.text)
 	switch {
 	case strings.HasPrefix(strings.TrimSpace(rest), "#"):
+		return idText, false
 	case strings.Count(rest, `"`)%2 == 1:
-		return "" // A quoted field continues on the next line.
-	case !r.isInventory && (r.header != nil && rest != "" || strings.Contains(rest, placement.VolumeIDPrefix)):
-		return "" // The row can have another name or a second ID.
+		return "", true // A quoted field continues on the next line.
 	}
-	return idText
+	return idText, !r.isInventory && (r.header != nil && rest != "" || strings.Contains(rest, placement.VolumeIDPrefix))
 }
 
 // isIgnored reports whether the line is empty, a comment, or Excel's declaration of the delimiter.
@@ -223,7 +240,10 @@ func (r *listReader) isAmbiguousComment() bool {
 		return r.checkFirstRow(fields) == nil
 	}
 	name, locations := r.header.selectFields(fields)
-	return name != "" && (name != fields[0] || len(locations) > 0)
+	if hashValuePattern.MatchString(fields[0]) {
+		return name != "" && (name != fields[0] || len(locations) > 0)
+	}
+	return name != "" && r.checkFirstRow(append([]string{name}, locations...)) == nil
 }
 
 // beginsWithNameOfID reports whether the first field is the name in another field's ID. A spreadsheet does not quote a leading "#".
@@ -282,12 +302,16 @@ func (r *listReader) parseEntry(fields []string) (entry, error) {
 // checkSingleVolume refuses a row that identifies another volume besides that of its ID.
 func (r *listReader) checkSingleVolume(listed entry) error {
 	idName := string(placement.AppendVolumeName(nil, listed.idText))
-	rest := strings.TrimLeftFunc(listed.fields[listed.idColumn][len(listed.idText):], isSeparator)
+	rest := strings.TrimLeftFunc(strings.ReplaceAll(listed.fields[listed.idColumn], listed.idText, ""), isSeparator)
 	if hasID(rest) && (!hasID(idName) || !strings.HasPrefix(rest, idName)) {
 		return r.newError("column %d contains two IDs; give each volume its own row", listed.idColumn+1)
 	}
+	if r.header == nil {
+		return nil
+	}
 	// Only an import needs the name beside an ID that has the heading of IDs: the inventory finds an ID by the name in it.
-	if r.header == nil || !r.isImport && slices.Contains(r.header.idColumns, listed.idColumn) {
+	hasIDHeading := slices.Contains(r.header.idColumns, listed.idColumn)
+	if hasIDHeading && !r.isImport || !hasIDHeading && slices.Contains(r.header.volumeColumns, listed.idColumn) {
 		return nil
 	}
 	name, _ := r.header.selectFields(listed.fields)
@@ -297,8 +321,11 @@ func (r *listReader) checkSingleVolume(listed entry) error {
 	if _, err := listed.parseID(); err != nil {
 		return err
 	}
-	return r.newError(`the row has the name %.80q, but its ID has the name %.80q; correct or remove the name, or, if the ID is that of another volume, `+
-		`add a column "volume_id"`, name, idName)
+	advice := fmt.Sprintf(`if that is the row's own ID, give column %d the heading "lease"; otherwise the row needs an empty cell under "volume_id"`, listed.idColumn+1)
+	if hasIDHeading {
+		advice = fmt.Sprintf("correct the name, or change the heading of column %d if it does not contain the volumes' names", r.header.nameColumns[0]+1)
+	}
+	return r.newError("the row has the name %.80q, but its ID has the name %.80q; %s", name, idName, advice)
 }
 
 // findIDColumns returns the columns that may contain the ID of a row. The heading "id" alone is no evidence, because it often has row numbers.
@@ -323,7 +350,14 @@ func (r *listReader) findIDColumns(fields []string) (columns []int) {
 		return columns
 	}
 	// A volume's name can begin with the ID of another volume.
-	return slices.DeleteFunc(columns, func(column int) bool {
+	columns = slices.DeleteFunc(columns, func(column int) bool {
 		return slices.ContainsFunc(fields, func(field string) bool { return hasIDOfName(field, fields[column]) })
 	})
+	if r.header != nil {
+		headed := slices.DeleteFunc(slices.Clone(columns), func(column int) bool { return !slices.Contains(r.header.volumeColumns, column) })
+		if len(headed) > 0 {
+			columns = headed
+		}
+	}
+	return slices.CompactFunc(columns, func(a, b int) bool { return fields[a] == fields[b] })
 }

@@ -113,10 +113,16 @@ func TestListDropsNoRowIDOrName(t *testing.T) {
 		{"ticket,name,replica\n#17,c,p0/r1\n18,d,p0/r1\n", "list.csv:2: the row has an ID or a name", false},
 		{"c,p0/r1\n#17,p0/r1\n", "list.csv:2: the row has an ID or a name", false},
 		{"FIRST SECOND\n", "list.csv:1: column 1 contains two IDs", true},
+		{"FIRST FIRST SECOND\n", "list.csv:1: column 1 contains two IDs", true},
 		{"FIRST,SECOND\n", "list.csv:1: columns 1 and 2 both contain IDs", true},
-		{"name,volume_id\ndb,FIRST\n", `list.csv:2: the row has the name "db"`, false},
+		{"name,volume_id\ndb,FIRST\n", `list.csv:2: the row has the name "db", but its ID has the name "a"; correct the name, or change the heading of column 1`, false},
+		{"volume_id,name\nFIRST,a\n#N/A,c\n", "list.csv:3: the row has an ID or a name", false},
+		{"name,replica\nc,p0/r1\n#tenant 7,p0/r1\n", "list.csv:3: the row has an ID or a name", false},
+		{"volume_id,name,note\nFIRST,a\nSECOND,db,the \"big\" one\n", `list.csv:3: the row has the name "db"`, false},
+		{"volume_id,note\nFIRST,\nFIRST,5\" disk\nSECOND,3\" disk\n", `list.csv:3: field 2: bare "`, true},
+		{"volume,lease\nFIRST,SECOND\n", "list.csv:2: columns 1 and 2 both contain IDs", true},
 		{"volume_id,name\nFIRST,a\nSECOND,db\n", `list.csv:3: the row has the name "db"`, false},
-		{"name,replica,source\nclone,p0/r1,FIRST\n", `list.csv:2: the row has the name "clone"`, true},
+		{"name,replica,source\nclone,p0/r1,FIRST\n", `list.csv:2: the row has the name "clone", but its ID has the name "a"; if that is the row's own ID, give column 3`, true},
 	} {
 		list := replacer.Replace(testCase.list)
 		_, err := file.ImportList(t.Context(), ImportOptions{List: newList(list)})
@@ -138,6 +144,34 @@ func TestImportAcceptsOtherIDInNameCommentOrHeadedTable(t *testing.T) {
 	// An inventory of an earlier release keeps opening.
 	requireNoError(t, os.WriteFile(file.Path, []byte(replacer.Replace("FIRST,renamed,SECOND\n")), 0o600))
 	importList(t, file, first, Counts{Existing: 1})
+}
+
+// Bug 1340.
+func TestListAcceptsUnambiguousRows(t *testing.T) {
+	file := newFile(t)
+	first, second := generateID(t, file, "a"), generateID(t, file, "b")
+	replacer := strings.NewReplacer("FIRST", first.String(), "SECOND", second.String())
+	for _, template := range []string{
+		"volume_id,name\nFIRST,a\n#exported on Monday, by ops\n#note, with a comma\nSECOND,b\n",
+		"name,replica1,volume_id\n#TODO: more volumes, later\n## Tenant 7, boot disks\na,,FIRST\nb,,SECOND\n",
+		"name\treplica1\tvolume_id\n#\tcomment\na\t\tFIRST\nb\t\tSECOND\n",
+		"FIRST,a,FIRST\nSECOND SECOND\n",
+		"volume_id,name,note\nFIRST,a\nSECOND, b ,the \"big\" one\n",
+		"volume_id,name\nFIRST,a\nSECOND,the \"big\" one\n",
+		"volume_id\nFIRST\nSECOND the \"big\" one\n",
+		"Name,Volume\nvm-17,FIRST\nvm-18,SECOND\n",
+		"Disk,Lease\nsda,FIRST\nsdb,SECOND\n",
+		"volume,parent\nFIRST,\nSECOND,FIRST\n",
+	} {
+		t.Run(template, func(t *testing.T) {
+			list := replacer.Replace(template)
+			requireNoError(t, os.RemoveAll(file.Path))
+			importList(t, file, list, Counts{New: 2})
+			requireIDs(t, file, first, second)
+			_, err := newList(list).ReadSelectors(t.Context())
+			requireNoError(t, err)
+		})
+	}
 }
 
 func TestImportSkipsTitleOfOneWord(t *testing.T) {

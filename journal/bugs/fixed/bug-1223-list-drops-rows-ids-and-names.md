@@ -6,7 +6,7 @@
 - **Cause:** Only a row with an ID could be an ambiguous comment. The text after a leading ID was not parsed, and no name was compared with that in the ID.
 - **Fix:** An import refuses a row that starts with `#` without a space and has a volume's name, or a name that differs from that in its ID. It accepts titles of one word.
   Every list refuses two IDs without a heading, and another name beside an ID without the heading of IDs, with which `volume delete` would select the parent.
-  The inventory itself is read as before.
+  The inventory itself is read as before. [Bug 1340](bug-1340-list-refuses-unambiguous-rows.md) narrowed these rules.
 - **Test:** `TestListDropsNoRowIDOrName`, `TestImportAcceptsOtherIDInNameCommentOrHeadedTable` and `TestImportSkipsTitleOfOneWord`.
 - **Cost:** A row that was commented out as `#name,rack` needs a space. Each row of a list with a header is now split into fields.
   Without a header, a row's only ID still selects the volume, because the first column may have row numbers.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -26,6 +27,23 @@ func TestDeletionDuringHandovers(t *testing.T) {
 		"imported again":   testImportRefutesDeletion,
 		"canceled":         testCanceledDeletionIsNotReported,
 	})
+}
+
+// Bug 1341.
+func TestDeletionKeepsVolumeOfPausedHolder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, time.Second)
+	holder, volume := c.startAgent(t, "a"), c.createVolume(t)
+	holder.holdLease(t, volume)
+	holder.Pause()
+	defer holder.Signal(syscall.SIGCONT)
+	var err error
+	for deadline := time.Now().Add(testTimeout); err == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if exec.CommandContext(t.Context(), c.binary, "--config", c.configFile, "volume", "delete", volume).Run() == nil {
+			err = errors.New("volume delete exited with 0 while the volume's holder was paused, expected 3")
+		}
+	}
+	testenv.ExpectFailure(t, 1341, err)
 }
 
 // deleteVolume repeats the command until the acceptors know that volume is idle.
