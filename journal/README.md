@@ -487,6 +487,7 @@ the history of expirations.
   [952](bugs/fixed/bug-952-rare-stalls-prolong-yielding.md), [1060](bugs/fixed/bug-1060-overload-postpones-session-timeout.md)
 - **A change of the monitor needed no evidence of reach:** [1085](bugs/fixed/bug-1085-map-starts-fallback-without-reach.md)
 - **A retransmission took the same path:** [1240](bugs/fixed/bug-1240-renewals-stay-on-dead-port.md)
+- **A retransmission left the path that worked:** [1360](bugs/fixed/bug-1360-retransmissions-move-to-dead-port.md)
 - **A move discarded the answers that a term needed:** [1061](bugs/fixed/bug-1061-move-discards-pending-renewal.md)
 - **A watch had no standing wait that could reach it:** [746](bugs/fixed/bug-746-watch-is-late-with-two-members-down.md),
   [870](bugs/fixed/bug-870-watch-stays-late-after-partition.md), [871](bugs/fixed/bug-871-firewall-drops-pushes.md),

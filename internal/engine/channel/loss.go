@@ -14,6 +14,7 @@ import (
 func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Header) {
 	received := answer{roundTrip: now.Sub(header.SentAt), priority: PriorityLow}
 	beginsPeriod := false
+	peer.isLatestReplyOnRenewalPort = header.Class == transport.ClassRenewal
 	peer.pathSize.observeAck(wire.Ack{Packet: header.Packet})
 	for index, f := range peer.sentPackets {
 		if f.packet == header.Packet && f.reply.add(header) {

@@ -39,8 +39,10 @@ type Peer struct {
 	requestSentAt clock.Instant
 	timeoutCount  int
 	timedOutAt    clock.Instant
-	// renewalLossCount counts the datagrams that were lost on the renewal port, and have yet to be replaced on the other one (N9).
+	// renewalLossCount counts the datagrams that were lost with transport.ClassRenewal, and have yet to be replaced (N9).
 	renewalLossCount int
+	// isLatestReplyOnRenewalPort tells that a loss may be due to either port or to neither. It stays false for a peer that only gets pushes.
+	isLatestReplyOnRenewalPort bool
 	// isLate is set by the limiter if the latest answer was late.
 	isLate bool
 	// wasLate tells that the peer was already known to be late when that request left.

@@ -92,6 +92,9 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 	if batch.Header.IsProbe {
 		f.timeoutAt = c.truncateProbeTime(f.timeoutAt)
 	}
+	if batch.Header.IsProbe && f.class == transport.ClassRenewal && f.packet%2 == 0 {
+		batch.Header.Class = getAlternateClass(f.class)
+	}
 	batch.Header.HasBacklog = !c.fillBatch(now, peer, f, batch, maxSize)
 	if batch.Header.HasBacklog {
 		c.saturatedUntil = now.Add(timing.MaxRoundTrip)
@@ -104,8 +107,10 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, sendQueue *SendQueue, 
 	}
 	if f.class == transport.ClassRenewal && peer.renewalLossCount > 0 { // N9
 		peer.renewalLossCount--
-		f.class = getAlternateClass(f.class)
-		batch.Header.Class = f.class
+		if !batch.Header.IsProbe && (!peer.isLatestReplyOnRenewalPort || peer.renewalLossCount%2 == 0) {
+			f.class = getAlternateClass(f.class)
+			batch.Header.Class = f.class
+		}
 	}
 	isRepeatable := batch.Len() <= maxRepeatedSize || (c.config.Layer == wire.LayerLookup && c.isExpiring(f))
 	if (peer.IsResponsive() || peer.isProbeExpedited) && isRepeatable {
