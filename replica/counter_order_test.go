@@ -47,37 +47,35 @@ func (t *testTerm) writeOutOfOrder(s *testServer) (restore func()) {
 
 // Bug 506.
 func TestSnapshotDuringConcurrentWritesLosesNone(t *testing.T) {
-	t.Parallel()
-	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
-		t.Run(name, func(t *testing.T) {
-			v := newTestVolume(t, modeFiles, 4*time.Second)
-			v.servers[0].hostConfig.PeerTimeout = testTimeout / 4
-			v.createCopies(3)
-			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
-			term := a.waitForCompleteTerm()
-			term.requireWrite(0, 1)
-			term.omitAcknowledgments()
-			restore := term.writeOutOfOrder(restored)
-			a.crashProcess()
-			v.servers[1].crashProcess()
-			restore()
-			hasWon := make(chan struct{})
-			witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
-				if r.Method == methodOpenSession {
-					_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
-				}
-				return handle()
-			})
-			restoredTerm := restored.waitForTerm()
-			witness.startRun()
-			close(hasWon)
-			_, err := restoredTerm.readBlock(0)
-			requireError(t, err, ErrNotPrimary)
-			successor := witness.waitForTerm()
-			successor.requireBlock(0, 2)
-			successor.requireBlock(1, 2)
+	runImmediateCrashTest(t, "", func(t *testing.T, index int, configureTerm func(*testTerm)) {
+		t.Helper()
+		v := newTestVolume(t, modeFiles, 4*time.Second)
+		v.servers[0].hostConfig.PeerTimeout = testTimeout / 4
+		v.createCopies(3)
+		a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		configureTerm(term)
+		restore := term.writeOutOfOrder(restored)
+		a.crashProcess()
+		v.servers[1].crashProcess()
+		restore()
+		hasWon := make(chan struct{})
+		witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+			if r.Method == methodOpenSession {
+				_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
+			}
+			return handle()
 		})
-	}
+		restoredTerm := restored.waitForTerm()
+		witness.startRun()
+		close(hasWon)
+		_, err := restoredTerm.readBlock(0)
+		requireError(t, err, ErrNotPrimary)
+		successor := witness.waitForTerm()
+		successor.requireBlock(0, 2)
+		successor.requireBlock(1, 2)
+	})
 }
 
 // saveCounter returns a function that crashes s, and loses the later changes of its write counter, even the synced ones.

@@ -168,6 +168,18 @@ func (t *testTerm) omitAcknowledgments() {
 	t.storedAcknowledgment.Token++
 }
 
+// runImmediateCrashTest runs test with the index of the primary and of a secondary as the restored copy, each with and without
+// the second round trip of a write. test calls configureTerm before its last writes. The subtests' names begin with namePrefix.
+func runImmediateCrashTest(t *testing.T, namePrefix string, test func(t *testing.T, index int, configureTerm func(*testTerm))) {
+	t.Helper()
+	t.Parallel()
+	for role, index := range map[string]int{"primary": 0, "secondary": 1} {
+		for variant, configureTerm := range map[string]func(*testTerm){"with": func(*testTerm) {}, "without": (*testTerm).omitAcknowledgments} {
+			t.Run(namePrefix+role+" "+variant+" acknowledgments", func(t *testing.T) { test(t, index, configureTerm) })
+		}
+	}
+}
+
 // requireYield lets s compete until it is stale, and requires that it answers no read.
 func (s *testServer) requireYield() {
 	s.t.Helper()
@@ -229,38 +241,36 @@ func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
 	})
 }
 
-// Bug 506. The primary fails before any other copy has learned that the last write was acknowledged, as one of d0ca6e42 can.
+// Bug 506. Without acknowledgments, no other copy learns that the last write was acknowledged, as under a primary of d0ca6e42.
 func TestSnapshotDuringLastWriteHandsOverAfterImmediateCrash(t *testing.T) {
-	t.Parallel()
-	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
-		t.Run(name, func(t *testing.T) {
-			v := newTestVolume(t, modeFiles, 4*time.Second)
-			v.createCopies(3)
-			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
-			term := a.waitForCompleteTerm()
-			term.requireWrite(0, 1)
-			term.omitAcknowledgments()
-			restore := term.writeWithSnapshot(2, restored)
-			a.crashProcess()
-			v.servers[1].crashProcess()
-			restore()
-			hasWon := make(chan struct{})
-			witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
-				if r.Method == methodOpenSession {
-					_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
-				}
-				return handle()
-			})
-			restoredTerm := restored.waitForTerm()
-			witness.startRun()
-			close(hasWon)
-			_, err := restoredTerm.readBlock(0)
-			requireError(t, err, ErrNotPrimary)
-			witness.waitForTerm().requireBlock(0, 2)
-			requireEqual(t, "the number of resynchronizations by the restored copy", restored.resynchronizationCount.Load(), 0)
-			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
+	runImmediateCrashTest(t, "", func(t *testing.T, index int, configureTerm func(*testTerm)) {
+		t.Helper()
+		v := newTestVolume(t, modeFiles, 4*time.Second)
+		v.createCopies(3)
+		a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		configureTerm(term)
+		restore := term.writeWithSnapshot(2, restored)
+		a.crashProcess()
+		v.servers[1].crashProcess()
+		restore()
+		hasWon := make(chan struct{})
+		witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+			if r.Method == methodOpenSession {
+				_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
+			}
+			return handle()
 		})
-	}
+		restoredTerm := restored.waitForTerm()
+		witness.startRun()
+		close(hasWon)
+		_, err := restoredTerm.readBlock(0)
+		requireError(t, err, ErrNotPrimary)
+		witness.waitForTerm().requireBlock(0, 2)
+		requireEqual(t, "the number of resynchronizations by the restored copy", restored.resynchronizationCount.Load(), 0)
+		v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
+	})
 }
 
 // Bug 506. A snapshot of the secondary would have the counter of the write, and not its data.
@@ -340,22 +350,20 @@ func TestStaleCopyGetsNoWriteBeforeItHasStoredItsRebuild(t *testing.T) {
 
 // Bug 506, for a restore from a backup. The restored copy does not compete, so it needs no handover.
 func TestBackupDuringLastWriteYieldsAfterImmediateCrash(t *testing.T) {
-	t.Parallel()
-	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
-		t.Run(replacedFilesSubtest+" "+name, func(t *testing.T) {
-			v := newTestVolume(t, modeFiles, 4*time.Second)
-			v.createCopies(3)
-			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
-			term := a.waitForCompleteTerm()
-			term.requireWrite(0, 1)
-			term.omitAcknowledgments()
-			restore := term.writeWithSnapshot(3, restored)
-			a.crashProcess()
-			v.servers[1].crashProcess()
-			restore()
-			restored.requireYield()
-			witness.waitForTerm().requireBlock(0, 3)
-			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 3 })
-		})
-	}
+	runImmediateCrashTest(t, replacedFilesSubtest+" ", func(t *testing.T, index int, configureTerm func(*testTerm)) {
+		t.Helper()
+		v := newTestVolume(t, modeFiles, 4*time.Second)
+		v.createCopies(3)
+		a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		configureTerm(term)
+		restore := term.writeWithSnapshot(3, restored)
+		a.crashProcess()
+		v.servers[1].crashProcess()
+		restore()
+		restored.requireYield()
+		witness.waitForTerm().requireBlock(0, 3)
+		v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 3 })
+	})
 }
