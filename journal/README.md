@@ -144,6 +144,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A stall or delay as long as the failover timeout:** [512](bugs/open/bug-512-failover-on-saturated-cpus.md),
   [518](bugs/open/bug-518-failover-coincidences.md), [536](bugs/open/bug-536-saturated-agent-lapses.md)
 - **One monitor is the only witness of a lapse:** [1084](bugs/open/bug-1084-server-fails-with-monitor.md)
+- **The timeout for a monitor ignores the round trip:** [1366](bugs/open/bug-1366-monitor-timeout-below-round-trip.md)
 - **A server has only two flows to a member:** [1241](bugs/open/bug-1241-dead-path-takes-both-ports.md)
 - **Linux refuses an ACL with unmapped IDs:** [1131](bugs/open/bug-1131-replacement-drops-acl.md)
 - **Renewals do not test the data path:** [1304](bugs/open/bug-1304-primary-that-renews-without-data-path.md)
@@ -454,6 +455,7 @@ the history of expirations.
   [747](bugs/fixed/bug-747-carrier-loss-ends-terms.md), [1080](bugs/fixed/bug-1080-standby-fails-with-holder.md),
   [1081](bugs/fixed/bug-1081-retired-monitor-ends-terms.md),
   [1082](bugs/fixed/bug-1082-rounds-prolong-suspension.md), [1083](bugs/fixed/bug-1083-probes-stay-in-own-rack.md)
+- **A distant monitor counted as a slow one:** [1365](bugs/fixed/bug-1365-no-fast-failover-at-long-round-trips.md)
 - **A starved owner kept its short timeout, or gave it up for too long:** [721](bugs/fixed/bug-721-unreported-owner-stays-suspended.md),
   [885](bugs/fixed/bug-885-hold-down-outlasts-load.md)
 - **Urgent requests replaced each other's probes:** [940](bugs/fixed/bug-940-urgent-probes-without-end.md)

@@ -10,6 +10,8 @@ const (
 	MinFailoverTimeout = 300 * time.Millisecond
 	// MaxFailoverTimeout is half a default lease. A longer timeout gains nothing over plain terms.
 	MaxFailoverTimeout = 5 * time.Second
+	// FailoverTimeoutMargin is by how much L must exceed three round trips. An owner leaves no monitor for a round trip within that bound (F14).
+	FailoverTimeoutMargin = 150 * time.Millisecond
 	// BeaconPeriod separates an owner's beacons (F1).
 	BeaconPeriod = 100 * time.Millisecond
 	// MonitorTimeout is how long a monitor may be unresponsive while other acceptors answer (F1).
