@@ -152,6 +152,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **A lookup names only the holder:** [1322](bugs/open/bug-1322-connector-knows-no-server.md)
 - **A listed host does not identify its processes:** [1321](bugs/open/bug-1321-forced-rotation-cuts-off-listed-node.md)
 - **A silent server cannot be told from a stopped one:** [1341](bugs/open/bug-1341-deletion-during-pause.md)
+- **Deleting a copy needs all others to be current:** [1380](bugs/open/bug-1380-removal-of-returned-copy-waits.md)
 - **One step has no bound:** [950](bugs/open/bug-950-long-steps-at-largest-sizes.md)
 - **A unary response cannot be split:** [1183](bugs/open/bug-1183-json-response-exceeds-limit.md)
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Bug 1303.
@@ -38,4 +40,17 @@ func TestRemovalOfLostCopyWaitsForLostMember(t *testing.T) {
 	if err := c.volume.RemoveCopy(ctx, f.addresses[1]); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("RemoveCopy returned %v, expected it to wait", err)
 	}
+}
+
+// The remaining case of bug 1303. If the removed server stays down, RemoveCopy returns after 5 s.
+func TestRemovalOfReturnedCopyDoesNotWaitForSecondLostServer(t *testing.T) {
+	f := startTestFleet(t, 4)
+	c := f.createVolume(t, "volume", f.addresses[:3]...)
+	f.processes[1].Kill()
+	f.processes[2].Kill()
+	f.runCommand(c.volume, "add-copy", f.addresses[3])
+	f.startServer(1)
+	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+	defer cancel()
+	testenv.ExpectFailure(t, 1380, c.volume.RemoveCopy(ctx, f.addresses[1]))
 }

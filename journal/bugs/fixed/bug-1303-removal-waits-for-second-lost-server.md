@@ -7,5 +7,6 @@
   It deletes nothing in that case. It still waits for a member that is down, which could become primary with the old placement.
 - **On real processes:** All four commands succeeded in 2 of 2 runs, and left 3 of 3 copies current.
 - **Cost:** That removal takes 5 s, because the check follows the first unsuccessful wait. With silent servers, a tester measured 16 s.
-- **Remaining:** A tester found that `remove-copy` keeps waiting if the removed server returns while the other copy stays lost.
+- **Remaining:** A tester found that `remove-copy` keeps waiting if the removed server returns while the other copy stays lost
+  ([bug 1380](../open/bug-1380-removal-of-returned-copy-waits.md)).
 - **Test:** `TestTwoLostServersAreReplacedOneAfterTheOther` and `TestRemovalOfLostCopyWaitsForLostMember` in the example.

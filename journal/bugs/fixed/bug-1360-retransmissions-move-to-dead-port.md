@@ -10,3 +10,4 @@
 - **Measured:** In the tester's case, 15 of 24 holders lost terms before, and none of 24 after. With only a dead renewal port, none of 36 did, at 0 to 10% loss.
 - **Cost:** When the renewal port dies, half of the first retransmission is lost too.
 - **Remaining:** With a dead renewal port, 10% loss and those partitions together, such a holder still loses terms, as it did before both fixes.
+  That case is filed under [bug 1241](../open/bug-1241-dead-path-takes-both-ports.md).

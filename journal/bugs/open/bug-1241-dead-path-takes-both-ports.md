@@ -10,4 +10,7 @@
   is calculated to affect 5.5% of the members, and a majority of five in 0.15% of the cells. That is 5% with 4 paths, and 0.003% with 16. A hash that ignores the destination raises the 0.15% to about 1.6%.
 - **Why it stays:** The lookup port as a third flow would only lower the probability. A fix needs a new source port or flow label after losses, but acceptors
   derive a server's address from its source port. Neither has been built.
-- **Test:** `TestDeadPathOfBothLeasePortsEndsNoTerm`, which is expected to fail.
+- **One dead port:** With a dead renewal port, 10% loss and recurring partitions of 0.6 s, a holder loses terms of 2 s
+  (left from [bug 1360](../fixed/bug-1360-retransmissions-move-to-dead-port.md)). In the testbed, with 2,000 terms in one cell and 100 partitions, 67 of 100 seeds
+  lost a term, and 18 without the loss. None did without the dead port, or without the partitions. These runs have not been traced.
+- **Tests:** `TestDeadPathOfBothLeasePortsEndsNoTerm` is expected to fail, and `TestDeadRenewalPortWithLossAndPartitionsEndsNoTerm` with some seeds.
