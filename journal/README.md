@@ -12,7 +12,7 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
 [The check of the release candidate](checks/release-candidate.md) records real processes and the upgrade after the last of them.
 [The check of the limits](checks/limits-under-crash-loops.md) lists what crash loops do to each bounded table.
-[The scenarios on one machine](checks/one-machine-after-limit-fixes.md) compare those fixes with the release.
+[The scenarios on one machine](checks/one-machine-after-limit-fixes.md) compare those fixes with the release. [The final measurements](checks/final-measurements.md) have the last table of the full fleet, and the cost of the store's fixes.
 
 ## Decisions
 

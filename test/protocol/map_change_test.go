@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +67,10 @@ func TestChangeOfCellOnLongPathKeepsLease(t *testing.T) {
 
 func TestChangeOfCellOnLongestPathKeepsNewTerm(t *testing.T) {
 	const maxDelay = 250 * time.Millisecond
+	// The term survives with about 2 seeds in 100, so the mark covers all seeds together.
+	var mutex sync.Mutex
+	var firstFailure error
+	t.Cleanup(func() { testenv.ExpectFailure(t, 106, firstFailure) })
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
 		if err := changeCellOnLongPath(t, leaseDuration, maxDelay, grantTimeout+leaseDuration); err != nil {
 			t.Error("renewed term:", err)
@@ -72,7 +78,10 @@ func TestChangeOfCellOnLongestPathKeepsNewTerm(t *testing.T) {
 		if err := changeCellOnLongPath(t, leaseDuration, 200*time.Millisecond, 0); err != nil {
 			t.Error("shorter path:", err)
 		}
-		testenv.ExpectFailure(t, 106, changeCellOnLongPath(t, leaseDuration, maxDelay, 0))
+		err := changeCellOnLongPath(t, leaseDuration, maxDelay, 0)
+		mutex.Lock()
+		defer mutex.Unlock()
+		firstFailure = cmp.Or(firstFailure, err)
 	})
 }
 

@@ -27,4 +27,5 @@ The 12 were only read from their schedules. Six stayed suspended for 1.0 to 2.1 
 Three lost a term with a timeout of 300 ms and a round trip of 100 ms. A fallback begins a beacon period and a third of the timeout after the last answered beacon, and needs two round trips.
 The guide had asked for only twice the round trip, and now asks for three round trips plus 150 ms. That is an open limit and no fix:
 a timeout between the two can still lose a term when the monitor fails.
+In the simulated full fleet, `acceptor-faults` with seed 9801 left 451 of 1.26 million suspended terms suspended for just over 1 s after the stall's end. That was not traced.
 A short outage of a holder can also end its term if its monitor has just failed. The checker counts that as `excused_by_lost_monitor`.
