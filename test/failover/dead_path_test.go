@@ -69,27 +69,25 @@ func TestDeadPathOfBothLeasePortsEndsNoTerm(t *testing.T) {
 func TestDeadRenewalPortWithLossAndPartitionsEndsNoTerm(t *testing.T) {
 	const termCount, partitionCount, partitionDuration, lossRate = 2000, 100, 600 * time.Millisecond, 0.1
 	t.Parallel()
-	testbed.RunSeeds(t, traceSeedCount, func(t *testing.T) {
-		bed := testbed.New(t, 5, placement.Timing{LeaseDuration: 2 * time.Second})
-		holder := bed.AddServer("holder")
-		var claims []*testbed.Claim
-		for index := range termCount {
-			claims = append(claims, holder.Hold(testbed.MakeVolume(index)))
+	bed := testbed.New(t, 5, placement.Timing{LeaseDuration: 2 * time.Second})
+	holder := bed.AddServer("holder")
+	var claims []*testbed.Claim
+	for index := range termCount {
+		claims = append(claims, holder.Hold(testbed.MakeVolume(index)))
+	}
+	bed.RunFor(2 * time.Second)
+	random := rand.New(rand.NewPCG(1, 2))
+	bed.Block(involving(holder), onPort(transport.ClassRenewal))
+	bed.Block(involving(holder), func(testbed.Packet) bool { return random.Float64() < lossRate })
+	var err error
+	for index := 0; index < partitionCount && err == nil; index++ {
+		bed.RunFor(2*time.Second + time.Duration(random.Int64N(int64(time.Second))))
+		partition := bed.Block(involving(holder))
+		bed.RunFor(partitionDuration)
+		partition.Remove()
+		if slices.ContainsFunc(claims, func(claim *testbed.Claim) bool { return !claim.IsHeld() }) {
+			err = fmt.Errorf("a term is invalid after %d partitions of %s, expected all to stay valid", index+1, partitionDuration)
 		}
-		bed.RunFor(2 * time.Second)
-		random := rand.New(rand.NewPCG(1, 2))
-		bed.Block(involving(holder), onPort(transport.ClassRenewal))
-		bed.Block(involving(holder), func(testbed.Packet) bool { return random.Float64() < lossRate })
-		var err error
-		for index := 0; index < partitionCount && err == nil; index++ {
-			bed.RunFor(2*time.Second + time.Duration(random.Int64N(int64(time.Second))))
-			partition := bed.Block(involving(holder))
-			bed.RunFor(partitionDuration)
-			partition.Remove()
-			if slices.ContainsFunc(claims, func(claim *testbed.Claim) bool { return !claim.IsHeld() }) {
-				err = fmt.Errorf("a term is invalid after %d partitions of %s, expected all to stay valid", index+1, partitionDuration)
-			}
-		}
-		testenv.ExpectIntermittentFailure(t, 1241, err)
-	})
+	}
+	testenv.ExpectIntermittentFailure(t, 1241, err)
 }

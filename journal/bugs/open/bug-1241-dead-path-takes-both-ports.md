@@ -12,5 +12,5 @@
   derive a server's address from its source port. Neither has been built.
 - **One dead port:** With a dead renewal port, 10% loss and recurring partitions of 0.6 s, a holder loses terms of 2 s
   (left from [bug 1360](../fixed/bug-1360-retransmissions-move-to-dead-port.md)). In the testbed, with 2,000 terms in one cell and 100 partitions, 67 of 100 seeds
-  lost a term, and 18 without the loss. None did without the dead port, or without the partitions. These runs have not been traced.
+  lost a term, and 18 without the loss. None did without the dead port, without the partitions, or with 10 s leases. These runs have not been traced.
 - **Tests:** `TestDeadPathOfBothLeasePortsEndsNoTerm` is expected to fail, and `TestDeadRenewalPortWithLossAndPartitionsEndsNoTerm` with some seeds.
