@@ -480,7 +480,7 @@ the history of expirations.
 - **An edited file counted as read:** [1130](bugs/fixed/bug-1130-rotation-trusts-edited-file.md), [1222](bugs/fixed/bug-1222-forced-rotation-cuts-off-listed-server.md), [1350](bugs/fixed/bug-1350-forced-rotation-keeps-copied-credential.md)
 - **An answer counted as a vote:** [1221](bugs/fixed/bug-1221-forced-rotation-counts-nonvoter.md)
 - **An input selected another ID:** [1220](bugs/fixed/bug-1220-serving-pod-gives-second-id.md), [1223](bugs/fixed/bug-1223-list-drops-rows-ids-and-names.md)
-- **A refusal was wider than the ambiguity:** [1340](bugs/fixed/bug-1340-list-refuses-unambiguous-rows.md)
+- **A refusal was wider than the ambiguity:** [1340](bugs/fixed/bug-1340-list-refuses-unambiguous-rows.md), [1351](bugs/fixed/bug-1351-list-selects-parent.md)
 - **A stated limit was never run:** [1132](bugs/fixed/bug-1132-slow-inventory-check-is-dropped.md),
   [1134](bugs/fixed/bug-1134-planner-is-quadratic.md), [1135](bugs/fixed/bug-1135-move-at-cell-limit-blocks-repairs.md)
 - **A command knew only the map's acceptors:** [1001](bugs/fixed/bug-1001-rotation-skips-joining-acceptor.md), [1225](bugs/fixed/bug-1225-rotation-skips-returning-acceptor.md)

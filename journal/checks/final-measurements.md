@@ -41,7 +41,9 @@ These figures of [performance.md](../../docs/performance.md) come from otherwise
 | The full fleet with plain leases; `retry-storm`; the drain on 6 cores; the commit of a map; the interfaces | `a065469c` | 9701 to 9703 |
 | `BenchmarkServerFailure` | `14775b73` | |
 | The simulated full fleet; the random schedules | `53952471` | 9801; from 12,000,000 |
-| Single servers; `rack-failure`; `rolling-restart`; the drain on 11 cores; starved hosts | [`7f328603`](one-machine-after-limit-fixes.md) | |
+| Single servers; `rack-failure`; `rolling-restart`; the drain on 11 cores | [`7f328603`](one-machine-after-limit-fixes.md) | |
+| The full fleet with fast failover on 32 cores; starved servers | `21cced2f` | 9811 to 9813; from 9821 |
+| Starved acceptors | `7e3ad0d7` | From 9823 |
 
 Several figures were worse than the documented ones, so `d0ca6e42` ran alternately with the new code, three times each.
 
@@ -59,3 +61,16 @@ Several figures were worse than the documented ones, so `d0ca6e42` ran alternate
 
 The first four were as bad in the release. The others are the cost of the syncs and the second round trip that bugs 902 and 1023 needed: before 1023's fix, on another machine, the writes took 184-289 ms.
 The full fleet's lag with plain leases (312-431 ms, documented as 273-299 ms) has no such comparison. Its slowest run had ten times the steal time of the quietest.
+
+## Starved acceptors
+
+One of three runs of `21cced2f` lost 9,835 leases, although four earlier runs had lost none. The suspect was the fix of bug 1240, which sends retransmissions with a lower priority.
+So `ca1f6cb2`, which lacks that fix, alternated with `7e3ad0d7`, four times with four runs at once.
+
+| | `ca1f6cb2` | `7e3ad0d7` |
+| --- | --- | --- |
+| Runs that lost leases | 15 of 16 | 1 of 16 |
+| Leases lost in them, of 200,000 | 16,623 to 200,000 | 18,878 |
+| Unknown lookups 8 s after the trigger | 3 to 100% | 0.5 to 3.1%, and 50% in that run |
+
+The suspicion was wrong: the new build is far better. Which change did that, and why, was not traced. The four earlier runs had understated the bug, which stays open as [58](../bugs/open/bug-58-full-fleet-overload.md).

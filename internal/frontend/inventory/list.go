@@ -315,6 +315,10 @@ func (r *listReader) checkSingleVolume(listed entry) error {
 		return nil
 	}
 	name, _ := r.header.selectFields(listed.fields)
+	isEmpty := func(column int) bool { return column >= len(listed.fields) || listed.fields[column] == "" }
+	if name == "" && !hasIDHeading && slices.ContainsFunc(r.header.volumeColumns, isEmpty) {
+		return r.newError(`the volume's own cell is empty; if column %d has its ID, give that column the heading "volume_id"`, listed.idColumn+1)
+	}
 	if name == "" || name == listed.fields[listed.idColumn] || hasIDOfName(listed.idText, name) || name == strconv.Quote(idName) {
 		return nil
 	}
@@ -353,11 +357,5 @@ func (r *listReader) findIDColumns(fields []string) (columns []int) {
 	columns = slices.DeleteFunc(columns, func(column int) bool {
 		return slices.ContainsFunc(fields, func(field string) bool { return hasIDOfName(field, fields[column]) })
 	})
-	if r.header != nil {
-		headed := slices.DeleteFunc(slices.Clone(columns), func(column int) bool { return !slices.Contains(r.header.volumeColumns, column) })
-		if len(headed) > 0 {
-			columns = headed
-		}
-	}
 	return slices.CompactFunc(columns, func(a, b int) bool { return fields[a] == fields[b] })
 }

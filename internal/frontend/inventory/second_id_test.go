@@ -120,6 +120,9 @@ func TestListDropsNoRowIDOrName(t *testing.T) {
 		{"name,replica\nc,p0/r1\n#tenant 7,p0/r1\n", "list.csv:3: the row has an ID or a name", false},
 		{"volume_id,name,note\nFIRST,a\nSECOND,db,the \"big\" one\n", `list.csv:3: the row has the name "db"`, false},
 		{"volume_id,note\nFIRST,\nFIRST,5\" disk\nSECOND,3\" disk\n", `list.csv:3: field 2: bare "`, true},
+		{"volume,parent\nFIRST,\n,SECOND\n", "list.csv:3: the volume's own cell is empty", true}, // Bug 1351.
+		{"name,key,disk\na,FIRST,SECOND\n", "list.csv:2: columns 2 and 3 both contain IDs", true},
+		{"volume,parent\nFIRST,\nSECOND,FIRST\n", "list.csv:3: columns 1 and 2 both contain IDs", true},
 		{"volume,lease\nFIRST,SECOND\n", "list.csv:2: columns 1 and 2 both contain IDs", true},
 		{"volume_id,name\nFIRST,a\nSECOND,db\n", `list.csv:3: the row has the name "db"`, false},
 		{"name,replica,source\nclone,p0/r1,FIRST\n", `list.csv:2: the row has the name "clone", but its ID has the name "a"; if that is the row's own ID, give column 3`, true},
@@ -161,7 +164,6 @@ func TestListAcceptsUnambiguousRows(t *testing.T) {
 		"volume_id\nFIRST\nSECOND the \"big\" one\n",
 		"Name,Volume\nvm-17,FIRST\nvm-18,SECOND\n",
 		"Disk,Lease\nsda,FIRST\nsdb,SECOND\n",
-		"volume,parent\nFIRST,\nSECOND,FIRST\n",
 	} {
 		t.Run(template, func(t *testing.T) {
 			list := replacer.Replace(template)

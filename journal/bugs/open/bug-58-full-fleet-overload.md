@@ -20,3 +20,5 @@
 
 Starved servers have the same cycle without a surge: a missed round makes all their watchers ask them. With steal time on top of a limit of 1.5 times their need,
 two of eight fleets stayed saturated, and lost about 8,000 leases each ([the runs](../../decisions/load-shedding.md#after-the-fixes-of-bugs-952-and-1062)).
+
+Acceptors that stay starved also lose leases, in [1 of 16 runs](../../checks/final-measurements.md#starved-acceptors).
