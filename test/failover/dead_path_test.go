@@ -91,3 +91,23 @@ func TestDeadRenewalPortWithLossAndPartitionsEndsNoTerm(t *testing.T) {
 	}
 	testenv.ExpectIntermittentFailure(t, 1241, err)
 }
+
+// P4. The candidate reaches every member on the renewal port.
+func TestDeadAcquisitionPortDelaysNoGrant(t *testing.T) {
+	const volumeCount, timeout = 1000, 5 * time.Second
+	t.Parallel()
+	bed := testbed.New(t, 5, placement.Timing{})
+	candidate := bed.AddServer("candidate")
+	candidate.Hold(testbed.MakeVolume(volumeCount))
+	bed.Block(from(candidate), onPort(transport.ClassAcquisition))
+	var claims []*testbed.Claim
+	for index := range volumeCount {
+		claims = append(claims, candidate.Acquire(testbed.MakeVolume(index)))
+	}
+	bed.RunFor(timeout)
+	var err error
+	if pending := slices.DeleteFunc(claims, (*testbed.Claim).IsHeld); len(pending) > 0 {
+		err = fmt.Errorf("%d of %d volumes have no grant after %s", len(pending), volumeCount, timeout)
+	}
+	testenv.ExpectFailure(t, 1241, err)
+}
