@@ -69,6 +69,24 @@ Testers of the fixes for those finds showed further cases of 972 and 999, and th
 
 They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFollowChangeOfCell` less strict, and those were repaired. `TestReturnOfCopyTakesFewSyncs` allows the sync that 902 adds.
 
+## Testers of `ca1f6cb2`, and of the last fixes
+
+| Part | Finds | Regressions | What held |
+| --- | --- | --- | --- |
+| Recorded histories of the core | 1241, and a case of 106 | | 36 histories with 153,610 terms, 12 of them with `d0ca6e42`: no overlap, stale answer or falling token |
+| Clients, `replica` and the example | 1300 to 1304 | | 170,000 writes under 1,200 faults, and 105 interrupted upgrades. gRPC and TLS were not tested. |
+| The operator's tools | 1220 to 1225 | 1221 | 62 random runbook operations, 54 changes of the topology and 30 recoveries |
+| Fixes 1023, 1200 and 1300 to 1303 | 1365 | | 176 power losses within a write, and 138,000 writes under random faults and upgrades |
+| Fixes 1085, 1162 and 1240 | | 1360 | Floods of acquisitions with 10% loss; retired monitors at up to 240 ms each way |
+| Fixes 1220 to 1225, and CI | 1341 | 1340, 1350 | 63 idempotency keys gave the IDs of `d0ca6e42`. Fixes 1131 and 1150 were only read. |
+| Fixes 1360 and 1365 | A case of 1241 | A case of 1241 | No single fault ended a term. |
+| Fixes 1340 and 1350; installation and upgrade at `b53e081f` | 1351 | In 1351 | The package, the archive, a git URL and `make demo`. Two upgrades from `d0ca6e42`, with 1,500 agent leases and 70,265 writes, lost nothing. |
+| Fix 1351 | In 1351 | | None of 743 lists selected another volume than `d0ca6e42`, except by a refusal. |
+| Recorded histories at `7e3ad0d7`, after the last change of the engine's lease path | A watch that starts during a lookup reports late | | 34 histories with 121,448 terms: no overlap, stale answer or falling token. Bugs 1241 and 106 ended 26 and 4 terms. |
+
+They also read each changed test. Three snapshot tests of `replica` had stopped testing the shipped write path, and now run both. Two are less strict: `TestEvictedWatcherRegistersAllWaitsAgain` covers the drop
+of one wait and leaves a client's eviction to a unit test, and the new mark of bug 106 needs a failure with one seed instead of all.
+
 ## Leads that nobody has traced
 
 - One move of 131,072 volumes lost 7,185 of 20,000 leases with fast failover, on shared CPUs and with a full deny list. Alone and without that list, it lost none.
@@ -81,7 +99,9 @@ They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFol
 - Servers that watch, with leases of 2 s, report "unknown" for healthy holders for up to 3.1 s, mostly during changes of the map.
 - Four terms expired in one history with mixed releases, during `map apply` with a dead ECMP path on an overloaded host.
 - Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
-- With fast failover, `volume delete` succeeded 0.8 s into a pause of the holder, which then acquired the volume again.
+- With one dead ECMP path of 8, 7 of 8 `rebalance` commands failed. Lookups never change their port.
+- Within 8 ms of the guide's bound for the round trip, servers on loaded CPUs stayed in their fallback.
+- After a full replacement of the acceptors, the templates in `cluster/` keep the old addresses. `map plan` fails in a directory other than that of `topology_file`'s absolute path.
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
 - The Kubernetes controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
 - Forty processes with one name that paused for 0.8 s lost 40 to 60 of 400 terms in about half the runs on a loaded host, as in the release.
@@ -103,3 +123,5 @@ These come from reading alone:
 - An acceptor remembers refused requests for 65,536 to 131,072 volumes, so fix 925 may lapse beyond that.
 - On a slow link, the probe of a member that lacks UDP may outlast the scrape, and the member then counts as a voter.
 - A repair read goes through `ApplyWrite`, so it may cause bug 903 too. On a full disk, the bitmaps of large volumes may outgrow a half of the state file.
+- The example's scrub of a large volume may delay another volume's repair. `Term.handOver` does not retry `ErrNoStandby`. The agent's `askedAfterMs` has no drift margin.
+- `signing-key trust` and `hosts deploy server` may edit another cluster's files on the same host.

@@ -316,7 +316,7 @@ func (r *listReader) checkSingleVolume(listed entry) error {
 	}
 	name, _ := r.header.selectFields(listed.fields)
 	isEmpty := func(column int) bool { return column >= len(listed.fields) || listed.fields[column] == "" }
-	if name == "" && !hasIDHeading && slices.ContainsFunc(r.header.volumeColumns, isEmpty) {
+	if name == "" && !hasIDHeading && slices.ContainsFunc(slices.Concat(r.header.volumeColumns, r.header.nameColumns), isEmpty) {
 		return r.newError(`the volume's own cell is empty; if column %d has its ID, give that column the heading "volume_id"`, listed.idColumn+1)
 	}
 	if name == "" || name == listed.fields[listed.idColumn] || hasIDOfName(listed.idText, name) || name == strconv.Quote(idName) {

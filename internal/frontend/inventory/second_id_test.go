@@ -121,6 +121,7 @@ func TestListDropsNoRowIDOrName(t *testing.T) {
 		{"volume_id,name,note\nFIRST,a\nSECOND,db,the \"big\" one\n", `list.csv:3: the row has the name "db"`, false},
 		{"volume_id,note\nFIRST,\nFIRST,5\" disk\nSECOND,3\" disk\n", `list.csv:3: field 2: bare "`, true},
 		{"volume,parent\nFIRST,\n,SECOND\n", "list.csv:3: the volume's own cell is empty", true}, // Bug 1351.
+		{"name,parent\n,SECOND\n", "list.csv:2: the volume's own cell is empty", true},
 		{"name,key,disk\na,FIRST,SECOND\n", "list.csv:2: columns 2 and 3 both contain IDs", true},
 		{"volume,parent\nFIRST,\nSECOND,FIRST\n", "list.csv:3: columns 1 and 2 both contain IDs", true},
 		{"volume,lease\nFIRST,SECOND\n", "list.csv:2: columns 1 and 2 both contain IDs", true},

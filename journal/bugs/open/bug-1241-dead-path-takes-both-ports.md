@@ -13,6 +13,9 @@
 - **One dead port:** With a dead renewal port, 10% loss and recurring partitions of 0.6 s, a holder loses terms of 2 s
   (left from [bug 1360](../fixed/bug-1360-retransmissions-move-to-dead-port.md)). In the testbed, with 2,000 terms in one cell and 100 partitions, 67 of 100 seeds
   lost a term, and 18 without the loss. None did without the dead port, without the partitions, or with 10 s leases. These runs have not been traced.
+- **A regression of bug 1240's fix:** With fast failover, 3 terms of 2 s, a dead renewal port and recurring partitions of 250 ms, 13 of 59 holders lost terms on real processes, and 3 of 67 before that fix.
+  None did with 10 s leases. The tester's hypothesis is that a lost replacement is not counted, so that the next one uses the dead port again. The fix stays, because a dead port alone ended up to 803 terms without it.
+  No test has this variant with fast failover.
 - **A dead acquisition port:** An independent tester (a model) blocked it at 3 of 5 members. A standby then needed up to 5.1 s for 100 volumes, and 8 to over 35 s if it was blocked at all five. `d0ca6e42` has it too.
   By reading, only small datagrams of acquisitions are repeated on the other port. No fix was tried.
 - **Tests:** `TestDeadPathOfBothLeasePortsEndsNoTerm` and `TestDeadAcquisitionPortDelaysNoGrant` are expected to fail, and `TestDeadRenewalPortWithLossAndPartitionsEndsNoTerm` with some seeds.
