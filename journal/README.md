@@ -166,6 +166,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
   [63](bugs/open/bug-63-ranks-not-followed.md), [246](bugs/open/bug-246-abandoned-lease-returns.md),
   [1260](bugs/open/bug-1260-last-holder-wins-after-partial-partitions.md)
 - **A client does not learn of its eviction:** [1162](bugs/open/bug-1162-evicted-watcher-is-late.md)
+- **A watch assumes a wait that its query did not send:** [1390](bugs/open/bug-1390-watch-during-lookup-is-late.md)
 - **The map does not record deletions:** [985](bugs/open/bug-985-import-inherits-move.md)
 - **The process model of `volease run`:** [76](bugs/open/bug-76-run-as-service.md),
   [164](bugs/open/bug-164-run-start-needs-more-resources.md), [201](bugs/open/bug-201-blocked-exit-keeps-lease.md)

@@ -82,7 +82,7 @@ They found the test of 1080, the gap traces, the drain's bound and `TestWaitsFol
 | Fixes 1360 and 1365 | A case of 1241 | A case of 1241 | No single fault ended a term. |
 | Fixes 1340 and 1350; installation and upgrade at `b53e081f` | 1351 | In 1351 | The package, the archive, a git URL and `make demo`. Two upgrades from `d0ca6e42`, with 1,500 agent leases and 70,265 writes, lost nothing. |
 | Fix 1351 | In 1351 | | None of 743 lists selected another volume than `d0ca6e42`, except by a refusal. |
-| Recorded histories at `7e3ad0d7`, after the last change of the engine's lease path | A watch that starts during a lookup reports late | | 34 histories with 121,448 terms: no overlap, stale answer or falling token. Bugs 1241 and 106 ended 26 and 4 terms. |
+| Recorded histories at `7e3ad0d7`, after the last change of the engine's lease path | 1390 | | 34 histories with 121,448 terms: no overlap, stale answer or falling token. Bugs 1241 and 106 ended 26 and 4 terms. |
 
 They also read each changed test. Three snapshot tests of `replica` had stopped testing the shipped write path, and now run both. Two are less strict: `TestEvictedWatcherRegistersAllWaitsAgain` covers the drop
 of one wait and leaves a client's eviction to a unit test, and the new mark of bug 106 needs a failure with one seed instead of all.
@@ -101,9 +101,7 @@ of one wait and leaves a client's eviction to a unit test, and the new mark of b
 - Three histories named a candidate in a lookup while its client was paused. The one that was traced looks like a grant that the agent had not yet reported.
 - With one dead ECMP path of 8, 7 of 8 `rebalance` commands failed. Lookups never change their port.
 - Within 8 ms of the guide's bound for the round trip, servers on loaded CPUs stayed in their fallback.
-- After a full replacement of the acceptors, the templates in `cluster/` keep the old addresses. `map plan` fails in a directory other than that of `topology_file`'s absolute path.
 - A healthy session with 190,000 leases once had no deadline for 132 ms while sole writers exited.
-- The Kubernetes controller exits with 2 while `signing.key` is lost, which the runbook does not expect.
 - Forty processes with one name that paused for 0.8 s lost 40 to 60 of 400 terms in about half the runs on a loaded host, as in the release.
 - With 300 waiters that had just crashed, one release took 3.0 s.
 - In the example store, an `add-copy` may be lost if a secondary misses the new placement and the primary fails.
